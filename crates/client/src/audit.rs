@@ -170,7 +170,7 @@ impl Auditor {
 
     /// Compares the `fingerprint` of a server's payers, if it has given one, with that of the cluster file's.
     pub fn payers(&self, fingerprint: &[u8]) -> Result<(), Lie> {
-        let own = || self.committee.membership().rules.payers.fingerprint();
+        let own = || self.committee.membership().rules.payers_fingerprint();
         (fingerprint.is_empty() || fingerprint == own().0).then_some(()).ok_or(Lie::OtherPayers)
     }
 

@@ -23,7 +23,7 @@ pub struct Counting<'a> {
     pub payers: &'a Payers,
     /// The version of the rules.
     pub protocol: Protocol,
-    /// What a batch must name as its `parties`. It is 0, since no charter can list parties yet.
+    /// What a batch must name as its `parties`. That is the epoch in which they last changed.
     pub parties: u64,
 }
 
@@ -50,7 +50,7 @@ impl<'a> Counting<'a> {
             thresholds: verifier.thresholds(),
             payers: &rules.payers,
             protocol: rules.protocol,
-            parties: 0,
+            parties: rules.parties.changed_in(),
         }
     }
 }

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, blob};
 use crate::{
     Block, Cluster, Committee, CommitteeError, Digest, Extension, Hasher, Member, Membership,
-    Mirrors, Node, NodeId, Payers, Protocol, Rules, Sizes, Slot, Thresholds, ValidatorId, Verifier,
+    Mirrors, Node, NodeId, PartyLists, Payers, Protocol, Rules, Sizes, Slot, Thresholds,
+    ValidatorId, Verifier,
 };
 
 /// The holder of one seat.
@@ -144,7 +145,7 @@ impl Charter {
         };
         let extension = rules.extension();
         let seats = Vec::from_iter(committee.thresholds().validators().zip(members).map(seat));
-        let terms = Terms {
+        let mut terms = Terms {
             cluster: committee.id(),
             epoch,
             previous: Digest::ZERO,
@@ -160,15 +161,22 @@ impl Charter {
             keep_from: Slot(0),
             extension,
         };
+        terms.amend(rules.protocol, |it| it.parties = rules.parties);
         let bytes = codec::encode(&terms);
         Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
     }
 
-    /// The same charter, in force after the block `last` of a cluster that has had the `earlier` sizes. Until then
-    /// its signers know only their own size.
-    pub(crate) fn in_force_after(mut self, last: &Block, earlier: &Sizes) -> Self {
-        Arc::make_mut(&mut self.signers).sizes =
-            earlier.then(last.end_slot(), self.terms.seats.len());
+    /// The same charter, in force after the block `last` of a cluster that has had these `sizes`
+    /// and `parties`. Until then its signers know only their own.
+    pub(crate) fn in_force_after(
+        mut self,
+        last: &Block,
+        sizes: &Sizes,
+        parties: &PartyLists,
+    ) -> Self {
+        let signers = Arc::make_mut(&mut self.signers);
+        signers.sizes = sizes.then(last.end_slot(), self.terms.seats.len());
+        signers.party_lists = parties.then(last.end_slot(), &signers.rules().parties);
         self
     }
 
@@ -297,8 +305,9 @@ impl Terms {
     /// The rules of its epoch, with the quotas of `local`.
     pub fn rules(&self, local: &Rules) -> Rules {
         let Self { protocol, window, leader_views, .. } = *self;
-        let (payers, key_retention) = (self.payers.clone(), self.settings().key_retention);
-        Rules { protocol, window, leader_views, payers, key_retention, ..local.clone() }
+        let (payers, Extension { key_retention, parties, .. }) =
+            (self.payers.clone(), self.settings());
+        Rules { protocol, window, leader_views, payers, key_retention, parties, ..local.clone() }
     }
 
     fn committee(&self, protocol: Protocol) -> Result<Committee, CommitteeError> {

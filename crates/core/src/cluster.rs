@@ -17,8 +17,8 @@ use crate::file::{parse_toml, require_text};
 use crate::lineage::{AddressTable, HandoverTable, Lineage};
 use crate::{
     Committee, CommitteeError, Digest, FileError, KeyRetention, LaneRates, Member, Membership,
-    Mirror, Mirrors, Node, NodeId, Payer, Payers, Protocol, Quota, Rules, Shard, Thresholds,
-    ValidatorId,
+    Mirror, Mirrors, Node, NodeId, Parties, Party, Payer, Payers, Protocol, Quota, Rules, Shard,
+    Thresholds, ValidatorId,
 };
 
 const VERSION: u32 = 2;
@@ -139,6 +139,8 @@ struct ClusterFile {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     payer: Vec<Payer>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    party: Vec<Party>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     mirror: Vec<MirrorTable>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     address: Vec<AddressTable>,
@@ -154,6 +156,8 @@ struct SharedRules {
     protocol: Protocol,
     window: u8,
     leader_views: u8,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    refuse_other_topics: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     key_retention: Option<KeyRetention>,
     quota: Quota,
@@ -247,14 +251,24 @@ impl Cluster {
             validator,
             added_seat,
             payer,
+            party,
             mirror,
             address,
             handover,
             ..
         } = parse_toml(path, text)?;
 
-        let SharedRules { protocol, window, leader_views, key_retention, quota } = rules;
+        let SharedRules {
+            protocol,
+            window,
+            leader_views,
+            refuse_other_topics,
+            key_retention,
+            quota,
+        } = rules;
         let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;
+        let parties = Parties::new(party, refuse_other_topics)
+            .map_err(|error| FileError::new(path, error, FRESH_COPY))?;
         if key_retention.is_some() != protocol.has_timestamps() {
             let problem = "`key_retention` belongs in a file with `protocol = 5`, and in no other";
             return Err(FileError::new(path, problem, FRESH_COPY));
@@ -267,6 +281,7 @@ impl Cluster {
             lane_rates: BTreeMap::new(),
             payers,
             key_retention: key_retention.unwrap_or_default(),
+            parties,
         };
         let (mut members, mut addresses, mut operators) = (Vec::new(), Vec::new(), Vec::new());
         for (place, entry) in validator.into_iter().enumerate() {
@@ -419,9 +434,18 @@ impl Cluster {
             lane_rates,
             payers,
             key_retention,
+            parties,
         } = rules;
         let key_retention = protocol.has_timestamps().then_some(key_retention);
-        let rules = SharedRules { protocol, window, leader_views, key_retention, quota };
+        let refuse_other_topics = parties.refuses_other_topics();
+        let rules = SharedRules {
+            protocol,
+            window,
+            leader_views,
+            refuse_other_topics,
+            key_retention,
+            quota,
+        };
         let entry = |(id, Member { signing_key, voting_key, possession }): (usize, Member)| {
             let Addresses { peer, client } = self.addresses[id].clone();
             let Operator { name, contact } = self.operators[id].clone();
@@ -447,6 +471,7 @@ impl Cluster {
             validator,
             added_seat,
             payer,
+            party: parties.iter().cloned().collect(),
             mirror,
             address: self.lineage.address_tables(),
             handover: self.lineage.handover_tables(),

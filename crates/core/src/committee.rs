@@ -11,7 +11,8 @@ use crate::signing::parse_key;
 #[cfg(feature = "validator")]
 use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
 use crate::{
-    Digest, Hasher, Protocol, Rules, Signature, Sizes, Statement, Thresholds, ValidatorId, Verifier,
+    Digest, Hasher, PartiesError, PartyLists, Protocol, Rules, Signature, Sizes, Statement,
+    Thresholds, ValidatorId, Verifier,
 };
 
 /// One validator's public keys.
@@ -82,6 +83,9 @@ pub enum CommitteeError {
     /// The coin's key is malformed or shared among another number of validators.
     #[error("`coin_key` is not a key shared among these validators")]
     CoinKey,
+    /// A party's key is refused, or a payer is no party.
+    #[error(transparent)]
+    Parties(#[from] PartiesError),
 }
 
 /// A checked membership: all that is needed to verify anything in a cluster.
@@ -91,7 +95,8 @@ pub struct Committee {
     id: Digest,
     keys: Vec<VerifyingKey>,
     pub(crate) sizes: Sizes,
-    /// The fingerprint of the payers, if there are any.
+    pub(crate) party_lists: PartyLists,
+    /// The fingerprint of the payers and the parties, if there are any.
     payers: Option<Digest>,
     #[cfg(feature = "validator")]
     pub(crate) bls: BlsKeys,
@@ -124,12 +129,14 @@ impl Committee {
                 return Err(CommitteeError::RepeatedKey(id));
             }
         }
-        let payers = &membership.rules.payers;
+        let rules @ Rules { payers, parties, .. } = &membership.rules;
+        parties.check(payers)?;
         Ok(Self {
             id,
             keys,
             sizes: Sizes::of(thresholds.n),
-            payers: (!payers.is_empty()).then(|| payers.fingerprint()),
+            party_lists: PartyLists::of(parties.clone()),
+            payers: (!payers.is_empty() || !parties.is_empty()).then(|| rules.payers_fingerprint()),
             #[cfg(feature = "validator")]
             bls: BlsKeys::new(&membership, coin_shares)?,
             membership,
@@ -179,6 +186,8 @@ fn check_rules(rules: &Rules) -> Result<(), CommitteeError> {
     };
     require(Protocol::KNOWN.contains(&rules.protocol), "protocol", "1 to 5")?;
     require(rules.key_retention.is_sound(), "key_retention", "at least a second")?;
+    let can_seal = rules.protocol.has_timestamps() || rules.parties.is_empty();
+    require(can_seal, "protocol", "5 in a cluster that has parties")?;
     require(Rules::WINDOWS.contains(&rules.window), "window", "1 to 8")?;
     require(usize::from(rules.leader_views) <= Rules::LEADER_VIEWS, "leader_views", "0 to 3")?;
     rules
@@ -225,6 +234,10 @@ impl Verifier for Committee {
 
     fn sizes(&self) -> &Sizes {
         &self.sizes
+    }
+
+    fn party_lists(&self) -> &PartyLists {
+        &self.party_lists
     }
 
     fn rules(&self) -> &Rules {

@@ -40,13 +40,18 @@ impl Epoch {
     /// The epoch that follows `handovers`, which were checked before they were stored.
     pub fn after(keys: &dyn Keychain, handovers: Vec<Arc<Handover>>) -> Result<Self, CharterError> {
         let Some((last, earlier)) = handovers.split_last() else { return Ok(Self::founding(keys)) };
-        let mut sizes = keys.founding().signers().sizes().clone();
+        let founders = keys.founding().signers().clone();
+        let (mut sizes, mut parties) = (founders.sizes().clone(), founders.party_lists().clone());
         for Handover { proof, .. } in earlier.iter().map(|it| &**it) {
             let terms = Terms::decode(&proof.charter)?;
             sizes = sizes.then(proof.block.end_slot(), terms.seats.len());
+            parties = parties.then(proof.block.end_slot(), &terms.settings().parties);
         }
-        let charter =
-            Charter::parse(&last.proof.charter)?.in_force_after(&last.proof.block, &sizes);
+        let charter = Charter::parse(&last.proof.charter)?.in_force_after(
+            &last.proof.block,
+            &sizes,
+            &parties,
+        );
         Ok(Self::new(keys, charter.into(), handovers))
     }
 
@@ -63,8 +68,11 @@ impl Epoch {
         handover: Arc<Handover>,
         charter: Arc<Charter>,
     ) -> Self {
-        let charter = Arc::unwrap_or_clone(charter)
-            .in_force_after(&handover.proof.block, self.verifier.sizes());
+        let charter = Arc::unwrap_or_clone(charter).in_force_after(
+            &handover.proof.block,
+            self.verifier.sizes(),
+            self.verifier.party_lists(),
+        );
         Self::new(keys, charter.into(), self.handovers.iter().cloned().chain([handover]).collect())
     }
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
-use crate::{Account, NodeId, Protocol, Shard};
+use crate::{Account, NodeId, Parties, Protocol, Shard};
 
 /// How long gateways must remember an idempotency key (rule T6).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +54,8 @@ pub struct Extension {
     pub expelled: BTreeSet<NodeId>,
     /// Charters state it from protocol 5 on.
     pub key_retention: KeyRetention,
+    /// Who can read which payments, likewise. Without any, payments are in the clear (rule Y1).
+    pub parties: Parties,
     /// The shards of each mirror that has any (rule U8), from protocol 5 on. [`Charter::new`]
     /// writes here what the mirrors of its terms list.
     ///
@@ -75,6 +77,7 @@ struct Parts(#[serde(deserialize_with = "codec::at_most::<64, _, _>")] Vec<Part>
 /// The name and the version of each part.
 const EXPELLED: (&str, u16) = ("expelled", 1);
 const KEY_RETENTION: (&str, u16) = ("key_retention", 1);
+const PARTIES: (&str, u16) = ("parties", 1);
 const SHARDS: (&str, u16) = ("shards", 1);
 
 impl Part {
@@ -88,10 +91,12 @@ impl Extension {
     pub fn encode(&self, protocol: Protocol) -> Bytes {
         let expelled = Some(&self.expelled).filter(|it| !it.is_empty());
         if protocol.has_timestamps() {
-            let expelled = expelled.map(|it| Part::new(EXPELLED, it));
-            let retention = Part::new(KEY_RETENTION, &self.key_retention);
-            let shards = (!self.shards.is_empty()).then(|| Part::new(SHARDS, &self.shards));
-            let parts = [expelled, Some(retention), shards];
+            let parts = [
+                expelled.map(|it| Part::new(EXPELLED, it)),
+                Some(Part::new(KEY_RETENTION, &self.key_retention)),
+                (!self.parties.is_empty()).then(|| Part::new(PARTIES, &self.parties)),
+                (!self.shards.is_empty()).then(|| Part::new(SHARDS, &self.shards)),
+            ];
             return codec::encode(&Vec::from_iter(parts.into_iter().flatten()));
         }
         expelled.filter(|_| protocol == Protocol::EXPELLING).map(codec::encode).unwrap_or_default()
@@ -105,6 +110,7 @@ impl Extension {
                 match (name.as_str(), version) {
                     EXPELLED => extension.expelled = codec::decode(&body).ok()?,
                     KEY_RETENTION => extension.key_retention = codec::decode(&body).ok()?,
+                    PARTIES => extension.parties = codec::decode(&body).ok()?,
                     SHARDS => extension.shards = codec::decode(&body).ok()?,
                     _ => return None,
                 }

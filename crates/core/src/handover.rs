@@ -92,7 +92,7 @@ impl HandoverProof {
         let (block, charter) = (self.block.hash(), Charter::hash_of(&self.charter));
         let statement = Statement::Handover { block, charter };
         let next = successor(present, signers, &self.charter, statement, &self.signatures)?;
-        Ok(next.in_force_after(&self.block, signers.sizes()))
+        Ok(next.in_force_after(&self.block, signers.sizes(), signers.party_lists()))
     }
 }
 

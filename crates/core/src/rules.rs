@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Extension, Hasher, KeyRetention, LaneRates, Payers, Quota, ValidatorId, View};
+use crate::{
+    Digest, Extension, Hasher, KeyRetention, LaneRates, Parties, Payers, Quota, ValidatorId, View,
+    codec,
+};
 
 /// What follows from the number of validators.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -127,6 +130,10 @@ pub struct Rules {
     /// is then part of the cluster's identity.
     #[serde(default, skip_serializing_if = "KeyRetention::is_default")]
     pub key_retention: KeyRetention,
+    /// Who can read which payments. The founders' are listed with the payers, and so are under
+    /// their fingerprint and not in the cluster's identity.
+    #[serde(default, skip_serializing_if = "Parties::is_empty")]
+    pub parties: Parties,
 }
 
 impl Rules {
@@ -145,10 +152,21 @@ impl Rules {
             lane_rates: BTreeMap::new(),
             payers: Payers::NONE,
             key_retention: KeyRetention::default(),
+            parties: Parties::default(),
         }
     }
 
-    /// The `extension` of the charter that founders with these rules stand for.
+    /// The hash of the payers and the parties, which acks cover and validators compare (rule X1).
+    pub fn payers_fingerprint(&self) -> Digest {
+        let payers = self.payers.fingerprint();
+        if self.parties.is_empty() {
+            return payers;
+        }
+        let hasher = Hasher::new(b"tidelog/with-parties/").digest(&payers);
+        hasher.bytes(&codec::encode(&self.parties)).finish()
+    }
+
+    /// The `extension` of the charter that founders with these rules stand for, without parties.
     pub(crate) fn extension(&self) -> Bytes {
         let key_retention = self.key_retention.clone();
         Extension { key_retention, ..Extension::default() }.encode(self.protocol)

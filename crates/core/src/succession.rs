@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Account, Charter, KeyNumber, NodeId, NumberedKey, Payer, Protocol, Shard, Terms, Thresholds,
-    ValidatorId, Verifier,
+    Account, Charter, KeyNumber, NodeId, NumberedKey, Parties, Payer, Protocol, Shard, Terms,
+    Thresholds, ValidatorId, Verifier,
 };
 
 /// Why a charter cannot follow another.
@@ -67,6 +67,15 @@ pub enum SuccessionError {
         "a new key of account {0} needs a number above {1}, and so does one that replaces that"
     )]
     KeyNumber(Account, KeyNumber),
+    /// A party is dropped.
+    #[error("party {0} must stay listed")]
+    Party(String),
+    /// Payments to these topics would silently be for their payers alone.
+    #[error("{0:?} has an owner, so it can move to another party but cannot go")]
+    Topic(String),
+    /// A party could read what was paid to another.
+    #[error("party {0} has the view key that another party had")]
+    ViewKey(String),
 }
 
 impl Charter {
@@ -97,6 +106,9 @@ impl Charter {
         let last_node = new.nodes().map(|(node, _)| node.id).fold(old.last_node, NodeId::max);
         require(new.last_node == last_node, "last_node", "be the highest id so far")?;
         check_seats(old, new)?;
+        if new.protocol <= *Protocol::KNOWN.end() {
+            check_parties(&old.settings().parties, &new.settings().parties, new.epoch)?;
+        }
         old.payers.iter().try_for_each(|payer| check_payer(payer, new))
     }
 
@@ -120,9 +132,26 @@ fn node_keys(terms: &Terms) -> impl Iterator<Item = (&[u8], NodeId)> {
     signing.chain(terms.seats.iter().map(|it| (&it.keys.voting_key[..], it.node.id)))
 }
 
-fn all_keys(terms: &Terms) -> BTreeSet<&[u8]> {
+fn all_keys(terms: &Terms) -> BTreeSet<Vec<u8>> {
     let of_payers = terms.payers.iter().flat_map(|it| &it.keys).map(|key| &key.public.0[..]);
-    node_keys(terms).map(|(key, _)| key).chain(of_payers).collect()
+    let parties = terms.settings().parties;
+    let of_parties = parties.iter().map(|it| &it.view_key.0[..]);
+    node_keys(terms).map(|(key, _)| key).chain(of_payers).chain(of_parties).map(Vec::from).collect()
+}
+
+fn check_parties(old: &Parties, new: &Parties, epoch: u64) -> Result<(), SuccessionError> {
+    if let Some(party) = old.iter().find(|it| new.get(&it.name).is_none()) {
+        return Err(SuccessionError::Party(party.name.clone()));
+    }
+    if let Some(pattern) = new.dropped_from(old) {
+        return Err(SuccessionError::Topic(pattern));
+    }
+    let holders = BTreeMap::from_iter(old.iter().map(|it| (it.view_key, &it.name)));
+    match new.iter().find(|it| holders.get(&it.view_key).is_some_and(|name| **name != it.name)) {
+        Some(party) => Err(SuccessionError::ViewKey(party.name.clone())),
+        None if *new == new.clone().following(old, epoch) => Ok(()),
+        None => Err(SuccessionError::Field("parties", "name the epoch in which they last changed")),
+    }
 }
 
 fn check_nodes(old: &Terms, new: &Terms) -> Result<(), SuccessionError> {

@@ -116,7 +116,7 @@ impl Binder {
     ) -> Result<Self, FileError> {
         let committee = &config.cluster.committee;
         let payers = &committee.rules().payers;
-        let (listed, has_payers) = (payers.fingerprint(), !payers.is_empty());
+        let (listed, has_payers) = (committee.rules().payers_fingerprint(), !payers.is_empty());
         let forbids = |it: &PayersPin| it.fingerprint != listed && (it.is_in_force || !has_payers);
         let problem = match stored.filter(forbids) {
             Some(PayersPin { fingerprint, .. }) => Some(format!(
@@ -127,8 +127,8 @@ impl Binder {
                 .then(|| "it drops or renames a payer whose account is in use in the log".into()),
         };
         if let Some(problem) = problem {
-            let remedy = "put back the `[[payer]]` tables that it ran with, or copy them from \
-                          another validator's cluster file";
+            let remedy = "put back the `[[payer]]` and `[[party]]` tables that it ran with, or copy \
+                          them from another validator's cluster file";
             return Err(FileError::new(&config.file.cluster, problem, remedy));
         }
         let binding = Binding { thresholds: committee.thresholds(), listed, stored };

@@ -64,7 +64,7 @@ pub(crate) fn start(
         versions,
         cluster: committee.id(),
         quotas: committee.rules().quotas_digest(committee.thresholds()),
-        payers: committee.rules().payers.fingerprint(),
+        payers: committee.rules().payers_fingerprint(),
         // This is what it says until its disk has been read.
         pin: if committee.rules().payers.is_empty() { Pin::InForce } else { Pin::Listed },
     };

@@ -14,8 +14,8 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{
     Aggregate, AggregateSignature, BlockNumber, Charter, Coin, CoinShare, Committee, Digest,
-    Keyring, Mac, Member, Rules, Seat, SecretKeys, Signature, Signer, Sizes, Statement, Thresholds,
-    ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
+    Keyring, Mac, Member, PartyLists, Rules, Seat, SecretKeys, Signature, Signer, Sizes, Statement,
+    Thresholds, ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
 };
 
 use crate::Shape;
@@ -44,6 +44,7 @@ impl Keys {
                 let model = Model {
                     thresholds,
                     sizes: Sizes::of(n),
+                    party_lists: PartyLists::of(rules.parties.clone()),
                     rules,
                     secret: scramble(seed),
                     epoch: 0,
@@ -73,6 +74,7 @@ impl Keys {
             Signatures::Modelled => Self::modelled(Model {
                 thresholds: charter.signers().thresholds(),
                 sizes: charter.signers().sizes().clone(),
+                party_lists: charter.signers().party_lists().clone(),
                 rules: terms.rules(&shape.rules),
                 secret: scramble(shape.seed),
                 epoch: terms.epoch,
@@ -134,6 +136,7 @@ impl Keys {
 struct Model {
     thresholds: Thresholds,
     sizes: Sizes,
+    party_lists: PartyLists,
     rules: Rules,
     secret: u64,
     epoch: u64,
@@ -200,6 +203,10 @@ impl Verifier for Model {
 
     fn sizes(&self) -> &Sizes {
         &self.sizes
+    }
+
+    fn party_lists(&self) -> &PartyLists {
+        &self.party_lists
     }
 
     fn rules(&self) -> &Rules {

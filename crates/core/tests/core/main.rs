@@ -15,6 +15,7 @@ mod handovers;
 mod lineage;
 mod pages;
 mod parking;
+mod parties;
 mod payments;
 mod reads;
 mod receipts;

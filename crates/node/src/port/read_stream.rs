@@ -196,7 +196,7 @@ impl ReadStream {
         let retrieved = prefix.unwrap_or_else(|| retrieved(&self.services.log)).0;
         let (next, current, barrier) = (self.next.0, self.current, self.barrier.take());
         let payers = (first && !self.proofs)
-            .then(|| self.services.epochs.verifier().rules().payers.fingerprint());
+            .then(|| self.services.epochs.verifier().rules().payers_fingerprint());
         let payers = payers.iter().flat_map(|it| it.0).collect();
         let epoch =
             if page.attestations.is_empty() { self.services.epochs.number() } else { page.epoch };

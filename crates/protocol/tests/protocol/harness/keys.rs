@@ -91,6 +91,10 @@ impl Verifier for WithRules {
         KEYS.committee.sizes()
     }
 
+    fn party_lists(&self) -> &tidelog_core::PartyLists {
+        KEYS.committee.party_lists()
+    }
+
     fn rules(&self) -> &Rules {
         &self.0
     }
