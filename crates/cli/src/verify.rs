@@ -226,6 +226,7 @@ impl Judge<'_> {
                 let times = with_deadline(time, "after", &envelope);
                 format!("cancelled: {payer} pays nothing under the key {key}{times}, {saved}")
             }
+            Meaning::Sealed(..) => format!("sealed: an envelope that is not opened, {saved}"),
             Meaning::Unsigned(payment) => {
                 ensure!(
                     payment.validity().contains(slot),

@@ -161,3 +161,27 @@ fn make_coin(bencher: Bencher) {
     let shares: Vec<_> = keys.iter().map(|key| (key.id(), key.share(&on(0)).unwrap())).collect();
     bencher.bench(|| assert!(committee.verify_coin(&on(0), &committee.combine(&shares).unwrap())));
 }
+
+/// A payer and a payee, and an envelope of so many `bytes` from the one to the other.
+fn payment(bytes: usize) -> (Parties, [ViewKeyring; 2], Envelope) {
+    let key = |party: String| ViewKey { party, secret: rand::random() };
+    let keys = Vec::from_iter((0..N).map(|it| key(format!("firm-{it}"))));
+    let party =
+        |it: &ViewKey| Party { name: it.party.clone(), view_key: it.public(), topics: vec![] };
+    let keyrings = [0, 1].map(|it| ViewKeyring::new(Digest::ZERO, [keys[it].clone()]));
+    let envelope = Envelope::payment(&[7; 16], ["firm-1"], &vec![7; bytes - 35]).unwrap();
+    (Parties::new(keys.iter().map(party), false).unwrap(), keyrings, envelope)
+}
+
+#[divan::bench(args = [250, 2_000], sample_size = 1000)]
+fn seal_payment(bencher: Bencher, bytes: usize) {
+    let (parties, [payer, _], envelope) = payment(bytes);
+    bencher.bench(|| payer.seal(&parties, "firm-0", Account(0), &envelope).unwrap().bytes().len());
+}
+
+#[divan::bench(args = [250, 2_000], sample_size = 1000)]
+fn open_payment(bencher: Bencher, bytes: usize) {
+    let (parties, [payer, payee], envelope) = payment(bytes);
+    let sealed = payer.seal(&parties, "firm-0", Account(0), &envelope).unwrap();
+    bencher.bench(|| payee.open(&parties, "firm-0", Account(0), &sealed).unwrap().disclosure);
+}

@@ -2,100 +2,18 @@
 //! account, as a payment or as a cancellation. Outside a batch that counts, an envelope means nothing.
 
 use std::borrow::Cow;
-use std::ops::Range;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 
+use crate::envelope_frame::{Frame, Kind, MAGIC};
 use crate::topic_list::TopicList;
 use crate::{MAX_TRANSACTION_BYTES, PaymentError, SlotTime, Timestamp};
-
-/// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
-const MAGIC: &[u8; 8] = b"\xfftidekey";
-
-/// The byte after the magic.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    Payment,
-    Cancellation,
-    PaymentWithDeadline,
-    SealedPayment,
-    SealedCancellation,
-    SealedPaymentWithDeadline,
-}
-
-impl Kind {
-    const ALL: [Self; 6] = [
-        Self::Payment,
-        Self::Cancellation,
-        Self::PaymentWithDeadline,
-        Self::SealedPayment,
-        Self::SealedCancellation,
-        Self::SealedPaymentWithDeadline,
-    ];
-
-    fn is_cancellation(self) -> bool {
-        matches!(self, Self::Cancellation | Self::SealedCancellation)
-    }
-
-    fn has_deadline(self) -> bool {
-        matches!(self, Self::PaymentWithDeadline | Self::SealedPaymentWithDeadline)
-    }
-
-    fn is_sealed(self) -> bool {
-        !matches!(self, Self::Payment | Self::Cancellation | Self::PaymentWithDeadline)
-    }
-
-    /// Before protocol 5, the later kinds were plain bytes. They stay so there, or the topics roots
-    /// of those slots would change.
-    fn exists_in(self, time: SlotTime) -> bool {
-        matches!(self, Self::Payment | Self::Cancellation) || time.exact().is_some()
-    }
-}
-
-/// Where an envelope has the parts that everybody can read.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Frame {
-    kind: Kind,
-    not_after: Option<Timestamp>,
-    /// It is empty if the envelope is sealed. The topics follow it.
-    key: Range<usize>,
-    data_start: usize,
-}
-
-impl Frame {
-    fn of(transaction: &[u8]) -> Option<Self> {
-        let mut rest = transaction.strip_prefix(MAGIC)?;
-        let kind = *Kind::ALL.get(usize::from(rest.try_get_u8().ok()?))?;
-        let not_after = match kind.has_deadline() {
-            true => Some(rest.try_get_u64().ok()?.try_into().ok()?),
-            false => None,
-        };
-        let mut key_bytes = 0;
-        if !kind.is_sealed() {
-            key_bytes = rest.try_get_u16().ok()?.into();
-            Envelope::check_key(rest.split_off(..key_bytes)?).ok()?;
-        }
-        let key_end = transaction.len() - rest.len();
-        let is_sound = match kind {
-            Kind::Cancellation => rest == [0],
-            Kind::SealedCancellation => rest.starts_with(&[0]),
-            _ => true,
-        };
-        TopicList::skip(&mut rest).filter(|()| is_sound)?;
-        let (key, data_start) = (key_end - key_bytes..key_end, transaction.len() - rest.len());
-        Some(Self { kind, not_after, key, data_start })
-    }
-
-    fn topics<'a>(&self, transaction: &'a [u8]) -> TopicList<'a> {
-        TopicList(&transaction[self.key.end..self.data_start])
-    }
-}
 
 /// A transaction that is a well-formed envelope, and is not sealed. Clones share its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Envelope {
-    bytes: Bytes,
-    frame: Frame,
+    pub(crate) bytes: Bytes,
+    pub(crate) frame: Frame,
 }
 
 impl Envelope {
@@ -173,11 +91,6 @@ impl Envelope {
     /// hold one.
     pub fn is_one(transaction: &[u8]) -> bool {
         Frame::of(transaction).is_some()
-    }
-
-    /// The same in a slot of this `time`, whose protocol may have had fewer kinds.
-    pub(crate) fn is_one_in(time: SlotTime, transaction: &[u8]) -> bool {
-        Frame::of(transaction).is_some_and(|it| it.kind.exists_in(time))
     }
 
     /// The topics of `transaction`, if it is a payment's envelope in a slot of this `time`. Unlike

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 
-use crate::{Account, Envelope, Payment, SlotKind, SlotTime};
+use crate::envelope_frame::Frame;
+use crate::{Account, Envelope, Payment, Sealed, SlotKind, SlotTime};
 
 /// What a transaction is in its slot. Only one that has a meaning has a receipt.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -17,8 +18,41 @@ pub enum Meaning {
     /// A payment from this account that was ordered after its deadline. It uses up its key, and
     /// pays nothing.
     Expired(Account, Envelope),
+    /// A sealed envelope from this account, and what it does if it opens (rule Y4).
+    Sealed(Account, Sealed, Effect),
     /// A copy of an unsigned payment before the cut-over. Whether it counts is for rules E2 and E3 to say.
     Unsigned(Payment),
+}
+
+/// What an envelope does in its slot. Everybody can tell that of a sealed one too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    /// As [`Meaning::Payment`].
+    Pays,
+    /// As [`Meaning::Cancellation`].
+    Cancels,
+    /// As [`Meaning::Expired`].
+    Expires,
+}
+
+impl Effect {
+    fn of(frame: &Frame, time: SlotTime) -> Option<Self> {
+        match frame.not_after.zip(time.exact()) {
+            _ if frame.kind.is_cancellation() => Some(Self::Cancels),
+            Some((deadline, slot)) if slot.time > deadline => Some(Self::Expires),
+            Some((_, slot)) if !slot.checked => None,
+            _ => Some(Self::Pays),
+        }
+    }
+
+    /// The meaning of a clear or an opened `envelope` from `account` that has this effect.
+    pub fn meaning(self, account: Account, envelope: Envelope) -> Meaning {
+        match self {
+            Self::Pays => Meaning::Payment(account, envelope),
+            Self::Cancels => Meaning::Cancellation(account, envelope),
+            Self::Expires => Meaning::Expired(account, envelope),
+        }
+    }
 }
 
 impl Meaning {
@@ -28,16 +62,13 @@ impl Meaning {
     /// A payment whose deadline may or may not have passed, because nobody has checked the slot's
     /// time, has no meaning either. Its gateway signs it again.
     pub fn of(kind: SlotKind, time: SlotTime, transaction: &Bytes) -> Option<Self> {
-        if Envelope::is_one_in(time, transaction) {
-            let (account, envelope) = (kind.account()?, Envelope::parse(transaction.clone())?);
-            return match envelope.not_after().zip(time.exact()) {
-                _ if envelope.is_cancellation() => Some(Self::Cancellation(account, envelope)),
-                Some((deadline, slot)) if slot.time > deadline => {
-                    Some(Self::Expired(account, envelope))
-                }
-                Some((_, slot)) if !slot.checked => None,
-                _ => Some(Self::Payment(account, envelope)),
-            };
+        if let Some(frame) = Frame::of(transaction).filter(|it| it.kind.exists_in(time)) {
+            let (account, effect) = (kind.account()?, Effect::of(&frame, time)?);
+            let bytes = transaction.clone();
+            return Some(match frame.kind.is_sealed() {
+                true => Self::Sealed(account, Sealed { bytes, frame }, effect),
+                false => effect.meaning(account, Envelope { bytes, frame }),
+            });
         }
         match Payment::parse(transaction.clone()) {
             Some(payment) => kind.is_legacy().then_some(Self::Unsigned(payment)),

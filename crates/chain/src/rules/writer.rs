@@ -467,7 +467,7 @@ fn keys_of<'a>(
             Meaning::Payment(_, envelope) => (envelope, None),
             Meaning::Cancellation(_, envelope) => (envelope, Some(Verdict::Cancelled)),
             Meaning::Expired(_, envelope) => (envelope, Some(Verdict::Expired)),
-            Meaning::Plain | Meaning::Unsigned(_) => return None,
+            Meaning::Plain | Meaning::Unsigned(_) | Meaning::Sealed(..) => return None,
         };
         let request = known.map_or_else(|| Cow::Owned(Request::new(envelope)), Cow::Borrowed);
         let verdict = unpaid.unwrap_or(Verdict::Paid(request.content()));

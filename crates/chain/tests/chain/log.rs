@@ -134,7 +134,7 @@ impl Log {
             Meaning::Payment(_, it) | Meaning::Cancellation(_, it) | Meaning::Expired(_, it) => {
                 Some((position, it, at))
             }
-            Meaning::Plain | Meaning::Unsigned(_) => None,
+            Meaning::Plain | Meaning::Unsigned(_) | Meaning::Sealed(..) => None,
         };
         self.meanings().into_iter().filter_map(envelope).collect()
     }

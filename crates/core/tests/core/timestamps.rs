@@ -69,18 +69,7 @@ fn log() -> SignedLog {
 }
 
 const MEANINGS: [(usize, &[Option<&str>]); 3] = [
-    (
-        1,
-        &[
-            Some("payment"),
-            Some("payment"),
-            Some("expired"),
-            Some("cancellation"),
-            None,
-            None,
-            None,
-        ],
-    ),
+    (1, &[Some("payment"), Some("payment"), Some("expired"), Some("cancellation")]),
     (2, &[Some("expired"), None, Some("payment")]),
     (3, &[None, Some("plain")]),
 ];
@@ -91,6 +80,7 @@ struct Receipts(Vec<Value>);
 impl Receipts {
     fn case(&mut self, cluster: &Cluster, name: &str, receipt: &Receipt, expected: Option<&str>) {
         let meaning = cluster.verify(receipt).ok().map(|()| match receipt.meaning().unwrap() {
+            Meaning::Sealed(..) => "sealed",
             Meaning::Plain => "plain",
             Meaning::Payment(..) => "payment",
             Meaning::Cancellation(..) => "cancellation",

@@ -289,7 +289,7 @@ pub async fn counted(cluster: &Cluster, node: u16) -> BTreeMap<String, Option<Po
                 Meaning::Cancellation(_, envelope) | Meaning::Expired(_, envelope) => {
                     (envelope, None)
                 }
-                Meaning::Plain | Meaning::Unsigned(_) => continue,
+                Meaning::Plain | Meaning::Unsigned(_) | Meaning::Sealed(..) => continue,
             };
             let key = String::from_utf8(envelope.key().to_vec()).unwrap();
             assert_eq!(found.insert(key.clone(), position), None, "{key} counts twice");

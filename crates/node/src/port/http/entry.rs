@@ -60,7 +60,9 @@ impl Entry {
     ) -> Result<Option<Self>, Rejection> {
         let kind = SlotKind::from_number(kind).ok_or_else(Rejection::away)?;
         let (data, signed) = match Meaning::of(kind, time, transaction) {
-            None | Some(Meaning::Cancellation(..) | Meaning::Expired(..)) => return Ok(None),
+            None | Some(Meaning::Cancellation(..) | Meaning::Expired(..) | Meaning::Sealed(..)) => {
+                return Ok(None);
+            }
             Some(Meaning::Plain | Meaning::Unsigned(_)) => (transaction.clone(), None),
             Some(Meaning::Payment(account, envelope)) => {
                 let unlisted = || {
