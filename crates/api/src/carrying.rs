@@ -87,6 +87,7 @@ impl From<CarryEvent> for CarryResponse {
             }),
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
+            CarryEvent::Certified(batch) => Event::Certified(bytes(&batch)),
             CarryEvent::Parked(batch) => Event::Parked(bytes(&batch)),
             CarryEvent::Ordered(_, proof) => Event::Ordered((&*proof).into()),
             CarryEvent::Dropped(batch, reason) => Event::Dropped(Dropped {
@@ -115,6 +116,7 @@ impl CarryResponse {
             }),
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),
+            Event::Certified(batch) => CarryEvent::Certified(digest(&batch)?),
             Event::Parked(batch) => CarryEvent::Parked(digest(&batch)?),
             Event::Ordered(proof) => {
                 let proof = core::OrderProof::try_from(proof)?;

@@ -88,9 +88,9 @@ impl Carrier {
                 let before = std::mem::replace(&mut self.received_bytes, *bytes);
                 before < *bytes && *bytes <= self.sent_bytes
             }
-            CarryEvent::Dispersed(batch) | CarryEvent::Parked(batch) => {
-                self.unanswered.contains_key(batch)
-            }
+            CarryEvent::Dispersed(batch)
+            | CarryEvent::Certified(batch)
+            | CarryEvent::Parked(batch) => self.unanswered.contains_key(batch),
             CarryEvent::Ordered(batch, proof) => {
                 self.auditor.verify_order(proof)?;
                 self.answer(batch)

@@ -16,6 +16,8 @@ pub enum CarryEvent {
     Received(u64),
     /// A quorum has been sent its chunks, so the batch is no longer uploading (rule X7).
     Dispersed(Digest),
+    /// A quorum has voted for it, so it will be ordered even if this validator fails.
+    Certified(Digest),
     /// A block has taken the batch, in this lane or another, and it waits there for its predecessor
     /// (rule X21). Its `Ordered` follows, which is stale if the batch has had to leave the list.
     Parked(Digest),

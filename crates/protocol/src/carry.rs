@@ -54,7 +54,7 @@ impl CheckedBatch {
 pub enum CarryNews {
     /// The answer to [`Input::Advise`](crate::Input::Advise).
     Advice(Advice),
-    /// The batch with this digest is sealed. Like `Certified`, this is only for measuring.
+    /// The batch with this digest is sealed. This is only for measuring.
     Sealed(Digest),
     /// A quorum has been sent its chunks.
     Dispersed(Digest),

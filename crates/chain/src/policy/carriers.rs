@@ -201,7 +201,10 @@ impl Carriers {
                     self.fail(now, network, call);
                 }
             }
-            CarryEvent::Received(_) | CarryEvent::Dispersed(_) | CarryEvent::Parked(_) => {}
+            CarryEvent::Received(_)
+            | CarryEvent::Dispersed(_)
+            | CarryEvent::Certified(_)
+            | CarryEvent::Parked(_) => {}
         }
         true
     }

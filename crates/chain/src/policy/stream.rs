@@ -102,9 +102,9 @@ impl Stream {
                 }
             }
             CarryEvent::Received(bytes) => self.note_received(now, *bytes),
-            CarryEvent::Dispersed(digest) | CarryEvent::Parked(digest) => {
-                self.note_state(now, digest, State::Dispersed)
-            }
+            CarryEvent::Dispersed(digest)
+            | CarryEvent::Certified(digest)
+            | CarryEvent::Parked(digest) => self.note_state(now, digest, State::Dispersed),
             CarryEvent::Ordered(digest, proof) if proof.before.is_some() => {
                 self.note_state(now, digest, State::Counted);
             }

@@ -424,7 +424,7 @@ impl Owner {
         }
     }
 
-    /// Tells of a batch's new certificate, for measuring.
+    /// Tells of a batch's new certificate.
     pub fn on_certified(&self, cx: &mut Context, id: BatchId) {
         match self.unordered.get(&id).map(|it| (&it.origin, it.signed.header)) {
             Some((Origin::Carried(Some(it)), _)) => {

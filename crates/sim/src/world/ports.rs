@@ -270,7 +270,8 @@ impl World {
                 CarryNews::Dropped(batch, why) => {
                     self.tell_stream(id, CarryEvent::Dropped(batch, why))
                 }
-                CarryNews::Sealed(_) | CarryNews::Certified(_) => {}
+                CarryNews::Certified(batch) => self.tell_stream(id, CarryEvent::Certified(batch)),
+                CarryNews::Sealed(_) => {}
                 CarryNews::Ordered(batch, slot) => {
                     self.calls
                         .entry(id)

@@ -128,7 +128,10 @@ impl Session<'_> {
                 self.end_stage(digest, |it| &mut it.accepted)
             }
             Notice::News(CarryNews::Certified(digest)) => {
-                self.end_stage(digest, |it| &mut it.certified)
+                self.end_stage(digest, |it| &mut it.certified);
+                if self.unanswered.iter().any(|it| it.digest == digest) {
+                    self.send(CarryEvent::Certified(digest)).await;
+                }
             }
             Notice::News(CarryNews::Dispersed(digest)) => {
                 let mut same = self.unanswered.iter_mut().filter(|it| it.digest == digest);
