@@ -48,6 +48,6 @@ impl Receipt {
                 },
             },
         };
-        Ok(core::Receipt { slot, index, transaction: self.transaction, proof })
+        Ok(core::Receipt { slot, index, transaction: self.transaction, proof, disclosure: None })
     }
 }

@@ -561,6 +561,12 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "have the missing mirrors started and let this client read there, or name other --signers"
         }
         Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
+        Error::LacksViewKey { .. } => {
+            "get that party's whole view.keys, or name each of its files with --view-keys"
+        }
+        Error::NoViewKeys(_) => {
+            "name your party's view.keys with --view-keys, or add --sealed to go on without the payments' contents"
+        }
         Error::Period(why) => why.remedy(),
         Error::TimeNotAgreed => {
             "try again in a moment; `tidelog status` names the clocks that are in doubt"

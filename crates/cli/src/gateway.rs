@@ -19,6 +19,7 @@ use crate::charter::wait::until_protocol;
 use crate::daemon::Daemon;
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
+use crate::view_key_choice::ViewKeyChoice;
 
 const MB: u64 = 1_000_000;
 /// The most that a read takes to remember one payment.
@@ -34,6 +35,8 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     mirrors: MirrorChoice,
+    #[command(flatten)]
+    view_keys: ViewKeyChoice,
     /// Where applications reach it. Off loopback it needs --listen-identity, and --applications or --listen-token-file
     #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
     listen: SocketAddr,
@@ -120,6 +123,8 @@ pub async fn run(args: Args) -> Result<()> {
         false => Options::default().memo_bytes.min(disk_bytes / MEMO_SHARE),
     };
     let options = Options { remembered_payments, memos, memo_bytes, proofs, ..Options::default() };
+    let beside = args.payer_key.as_deref().into_iter().chain([&*args.access.cluster]);
+    let options = args.view_keys.apply(beside, options)?;
     let needs: &[Right] =
         if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = tokio::select! {

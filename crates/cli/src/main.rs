@@ -26,6 +26,7 @@ mod strict_json;
 mod submit;
 mod token;
 mod verify;
+mod view_key_choice;
 mod witness;
 
 use std::io::{self, Write};

@@ -23,8 +23,8 @@ use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
     Alerts, EntryReader, Error, ForkWatch, Landmark, Options, Reached, Read, Reader, Receipts,
-    Saved, Saves, Scan, Select, Sender, StatementWriter, Traffic, audit, charters, fresh_acks,
-    period, pipeline, text,
+    Saved, Saves, Scan, Select, Sender, StatementWriter, Traffic, ViewKeys, audit, charters,
+    fresh_acks, period, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -75,7 +75,12 @@ impl Client {
         self.validators.epochs.members().cluster.clone()
     }
 
-    /// The same, after asking the validators for later handovers. It fails only if none of them answers. No other
+    /// The keys with which it and its clones open sealed payments.
+    pub fn view_keys(&self) -> &ViewKeys {
+        &self.validators.view_keys
+    }
+
+    /// The cluster, after asking the validators for later handovers. It fails only if none of them answers. No other
     /// call needs this, since each notices a handover by itself.
     pub async fn update(&self) -> Result<Arc<Cluster>, Error> {
         self.validators.epochs.update().await.map(|()| self.cluster())
@@ -172,9 +177,10 @@ impl Client {
     }
 
     /// The verified receipt of any position. It is a page receipt, unless the batch is a liar's.
-    /// One that keeps arriving is waited for, however thin the link.
+    /// One that keeps arriving is waited for, however thin the link. That of a sealed payment has
+    /// its disclosure, if the client's view keys open it.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Error> {
-        self.find_receipt(None, position).await
+        self.disclosed(self.find_receipt(None, position).await?)
     }
 
     /// The same, but with failover it asks validator `first` before any other.
@@ -183,7 +189,11 @@ impl Client {
         first: ValidatorId,
         position: Position,
     ) -> Result<Receipt, Error> {
-        self.find_receipt(Some(NodeId::founder(first)), position).await
+        self.disclosed(self.find_receipt(Some(NodeId::founder(first)), position).await?)
+    }
+
+    fn disclosed(&self, mut receipt: Receipt) -> Result<Receipt, Error> {
+        self.view_keys().disclose(&self.cluster(), &mut receipt).map(|()| receipt)
     }
 
     /// The same `receipt` with acks of the newest epoch, or [`Error::Forged`]. Any f + 1 keys of a former epoch can
@@ -197,7 +207,7 @@ impl Client {
     pub async fn confirm(&self, receipt: &Receipt) -> Result<(), Error> {
         let holds = match &receipt.proof {
             Proof::Compact { .. } => {
-                fresh_acks::agree(receipt, &self.receipt(receipt.position()).await?)
+                fresh_acks::agree(receipt, &self.find_receipt(None, receipt.position()).await?)
             }
             Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
                 let chains = Chains::sharing(self.validators.clone(), self.confirmed.clone());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_api::{Malformed, RETRY_ADVICE};
 use tidelog_core::{
     Account, HandoverError, MAX_TRANSACTION_BYTES, Position, ProofError, Slot, StatementError,
-    Timestamp, ValidatorId,
+    Timestamp, ValidatorId, ViewPublicKey,
 };
 use tonic::Code;
 
@@ -142,6 +142,19 @@ pub enum Error {
          file, and start again with that"
     )]
     UnknownPayer(Account),
+    /// The client holds other view keys of this party, so it may not pass over the party's payments.
+    #[error("the view key {public} of {party} is missing, and a payment in slot {slot} needs it")]
+    LacksViewKey {
+        /// The party's name.
+        party: String,
+        /// The public half of the key.
+        public: ViewPublicKey,
+        /// The payment's slot.
+        slot: Slot,
+    },
+    /// The client could open no payment at all. See [`Options::sealed`](crate::Options::sealed).
+    #[error("the payment at {0} is sealed, and no view key of any party was found")]
+    NoViewKeys(Position),
     /// A read by topic lacks the attestations that it needs. The text says where each signer stands.
     #[error("{0}")]
     Unattested(String),

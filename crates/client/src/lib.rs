@@ -76,6 +76,7 @@ mod unsent;
 mod unserved;
 mod validators;
 mod vetting;
+mod view_keys;
 
 pub use carrier::Carrier;
 pub use chains::{Chains, JudgedBatch};
@@ -100,3 +101,4 @@ pub use statement::StatementWriter;
 pub use tidelog_api::{Membership, Overview, RETRY_ADVICE, State, Status};
 pub use tls::{Handshake, Identity, OwnTls, Socket};
 pub use token::new_token;
+pub use view_keys::{Opener, Reason, ViewKeys};

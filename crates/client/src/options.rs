@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tidelog_core::{Mirrors, Signers, ValidatorId};
+use tidelog_core::{Mirrors, Signers, ValidatorId, ViewKey};
 
 use crate::routing::RETRY_BUDGET_BYTES;
 use crate::{Credentials, ProofStore};
@@ -91,6 +91,17 @@ pub struct Options {
     // Gains that a restart never trusts retired keys again. Off because a library should write nowhere unasked;
     // the commands and the gateway turn it on. See journal/clients-across-epochs.md.
     pub proofs: Option<ProofStore>,
+    /// The keys with which it opens sealed payments.
+    pub view_keys: Vec<ViewKey>,
+    /// Files of more such keys, which it reads again after a handover and whenever it lacks a key.
+    /// One that does not exist is passed over.
+    pub view_key_files: Vec<PathBuf>,
+    /// Whether a read by topic or a statement goes on without any view key, and so lists every
+    /// sealed payment as unreadable. Otherwise it fails with [`Error::NoViewKeys`](crate::Error::NoViewKeys).
+    // Gains the payers, times and positions of a topic for a firm that is no party. Off because a payee that has
+    // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
+    // journal/reading-sealed-payments.md.
+    pub sealed: bool,
 }
 
 impl Default for Options {
@@ -113,6 +124,9 @@ impl Default for Options {
             memos: None,
             memo_bytes: 1_200_000_000,
             proofs: None,
+            view_keys: Vec::new(),
+            view_key_files: Vec::new(),
+            sealed: false,
         }
     }
 }

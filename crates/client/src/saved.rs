@@ -72,6 +72,6 @@ impl Saved {
                 Proof::Compact { log: (**log).clone(), path: branch.path(index as usize) }
             }
         };
-        Receipt { slot: self.position.slot, index, transaction, proof }
+        Receipt { slot: self.position.slot, index, transaction, proof, disclosure: None }
     }
 }

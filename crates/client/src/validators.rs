@@ -18,7 +18,7 @@ use crate::members::{no_validator, numbered};
 use crate::meter::Arrived;
 use crate::ranking::Ranking;
 use crate::sources::{Plan, Role};
-use crate::{Error, Options};
+use crate::{Error, Options, ViewKeys};
 
 /// How long one validator gets for a question that another could answer as well.
 pub(crate) const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -42,6 +42,7 @@ type Pool = Mutex<BTreeMap<NodeId, Connection>>;
 pub(crate) struct Validators {
     pub epochs: Arc<Epochs>,
     pub options: Arc<Options>,
+    pub view_keys: Arc<ViewKeys>,
     pool: Option<Arc<Pool>>,
     /// The pool for answers that must not queue behind pages.
     beside_pages: Arc<Pool>,
@@ -59,9 +60,11 @@ impl Validators {
         let options = Arc::new(options);
         let (pool, beside_pages, recent, remembered, ranking, leaves_copies) = Default::default();
         let epochs = Epochs::new(cluster, options.clone())?;
+        let view_keys = Arc::new(ViewKeys::new(&epochs.members().cluster, options.clone())?);
         let validators = Self {
             epochs,
             options,
+            view_keys,
             pool,
             beside_pages,
             recent,

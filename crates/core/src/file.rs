@@ -75,6 +75,26 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T
     parse_toml(path, &text)
 }
 
+/// Reads a TOML file of secrets, unless its mode is too open. No error quotes it.
+pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
+    let restore = "restore it from the backup of your keys";
+    let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), restore);
+    #[cfg(unix)]
+    {
+        use std::os::unix::fs::PermissionsExt;
+        /// Its group may read it, since that is how Kubernetes and systemd hand a secret to a
+        /// process that does not own it.
+        const FORBIDDEN_MODES: u32 = 0o037;
+        let mode = path.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
+        if mode & FORBIDDEN_MODES != 0 {
+            let problem = format!("it holds secrets, but its mode is {mode:04o}");
+            return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
+        }
+    }
+    let text = read_text(path).map_err(unreadable)?;
+    toml::from_str(&text).map_err(|_| FileError::new(path, "it is not a file of keys", restore))
+}
+
 pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, FileError> {
     read_text(path)
         .map_err(|error| FileError::new(path, format!("cannot read it: {error}"), if_missing))

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, Payers,
-    ProofError, Receipt, Sizes, Thresholds, Verifier,
+    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, PartyLists,
+    Payers, ProofError, Receipt, Sizes, Thresholds, Verifier,
 };
 
 /// What has happened since the founding, checked.
@@ -60,7 +60,12 @@ impl Cluster {
         self.lineage.charters.last().map_or(&self.committee, |it| it.signers()).sizes()
     }
 
-    /// Those of the newest epoch.
+    /// The parties up to the newest epoch.
+    pub fn party_lists(&self) -> &PartyLists {
+        self.lineage.charters.last().map_or(&self.committee, |it| it.signers()).party_lists()
+    }
+
+    /// The thresholds of the newest epoch.
     pub fn thresholds(&self) -> Thresholds {
         self.sizes().newest()
     }

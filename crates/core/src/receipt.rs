@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::blob;
 use crate::{
-    Block, Body, CheckpointProof, Chunk, Digest, Invalid, Meaning, OrderProof, PageProof, Position,
-    Slot, SlotKind, SlotTime, Timestamp, ValidatorId, Verifier,
+    Block, Body, CheckpointProof, Chunk, Digest, Disclosure, Invalid, Meaning, OrderProof,
+    PageProof, Position, Slot, SlotKind, SlotTime, Timestamp, ValidatorId, Verifier,
 };
 
 /// That these bytes are at this position of the log for good. Its JSON is the receipt file.
@@ -22,6 +22,25 @@ pub struct Receipt {
     pub transaction: Bytes,
     /// Why this is true.
     pub proof: Proof,
+    /// What opens the transaction, if that is sealed. It opens no other (rule Y6).
+    #[serde(default, skip_serializing_if = "Option::is_none", with = "only_in_text")]
+    pub disclosure: Option<Disclosure>,
+}
+
+/// Only a receipt's JSON has its disclosure. The binary form, in which folders keep receipts, has no
+/// room for one.
+mod only_in_text {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    use crate::Disclosure;
+
+    pub fn serialize<S: Serializer>(it: &Option<Disclosure>, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { it.serialize(to) } else { to.serialize_unit() }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Disclosure>, D::Error> {
+        from.is_human_readable().then(|| Disclosure::deserialize(from)).transpose()
+    }
 }
 
 /// The three ways to prove a position. Order acks with a path to the transaction would not be a
@@ -121,6 +140,9 @@ pub enum ProofError {
     /// The bytes are at that position, but no reader takes them for what they claim to be.
     #[error("the transaction does not count there: its batch is stale, or is not one that can pay")]
     Uncounted,
+    /// The transaction is not sealed, is broken, or has another disclosure.
+    #[error("its disclosure does not open the transaction")]
+    FalseDisclosure,
 }
 
 impl Receipt {
@@ -176,8 +198,8 @@ impl Receipt {
     /// Succeeds only if the transaction is at the position in the verifier's cluster. If it has the form
     /// of a payment, its slot must also be of the kind in which such a payment counts (rules X5 and X17).
     ///
-    /// A cancellation and an expired payment have receipts too, so only its
-    /// [meaning](Self::meaning) says that it has paid.
+    /// A cancellation and an expired payment have receipts too, so only what it
+    /// [discloses](Self::disclosed) says that it has paid.
     pub fn verify(&self, verifier: &dyn Verifier) -> Result<(), ProofError> {
         let holds = match &self.proof {
             Proof::Pages { order, pages } => {
@@ -203,10 +225,24 @@ impl Receipt {
             }
         };
         holds.then_some(()).ok_or(ProofError::Elsewhere)?;
-        self.meaning().map(drop)
+        self.disclosed(&verifier.cluster()).map(drop)
     }
 
-    /// What the transaction is to its readers, if the receipt [verifies](Self::verify).
+    /// Its [meaning](Self::meaning) in this `cluster`, opened if it has a disclosure.
+    pub fn disclosed(&self, cluster: &Digest) -> Result<Meaning, ProofError> {
+        match (self.meaning()?, &self.disclosure) {
+            (meaning, None) => Ok(meaning),
+            (Meaning::Sealed(account, sealed, effect), Some(disclosure)) => {
+                let opened = sealed.open(cluster, account, disclosure);
+                let opened = opened.map_err(|_| ProofError::FalseDisclosure)?;
+                Ok(effect.meaning(account, opened.envelope))
+            }
+            (_, Some(_)) => Err(ProofError::FalseDisclosure),
+        }
+    }
+
+    /// What the transaction is to its readers, if the receipt [verifies](Self::verify). A sealed
+    /// one stays sealed.
     pub fn meaning(&self) -> Result<Meaning, ProofError> {
         Meaning::of(self.kind(), self.slot_time(), &self.transaction).ok_or(ProofError::Uncounted)
     }

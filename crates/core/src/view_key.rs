@@ -1,6 +1,7 @@
 //! A party's secret view key, and the secret that it shares with each other party (rule Y3).
 
 use std::fmt;
+use std::path::Path;
 
 use curve25519_dalek::MontgomeryPoint;
 use hkdf::{Hkdf, HkdfExtract};
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use sha2::Sha256;
 
 use crate::codec::fixed;
-use crate::{Digest, ViewPublicKey};
+use crate::{Digest, FileError, ViewPublicKey, read_secret};
 
 /// What opens all that a party has paid or been paid while the charter listed this key. It cannot
 /// pay. `Debug` does not show the secret.
@@ -33,6 +34,26 @@ impl ViewKey {
 impl fmt::Debug for ViewKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "a view key of {}", self.party)
+    }
+}
+
+/// A file with a `[[key]]` table for each view key that a party has had. Two such files can be
+/// joined end to end.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ViewKeyFile {
+    /// The keys, oldest first.
+    #[serde(rename = "key")]
+    pub keys: Vec<ViewKey>,
+}
+
+impl ViewKeyFile {
+    /// What the file is called beside a payer's key or a cluster file.
+    pub const NAME: &str = "view.keys";
+
+    /// Reads it, unless its mode is too open.
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        read_secret(path)
     }
 }
 

@@ -72,7 +72,13 @@ impl Receipts {
         // A slice would keep the whole batch in memory.
         let (transaction, proof) =
             (Bytes::copy_from_slice(transaction), Proof::Pages { order: order.clone(), pages });
-        Ok(Receipt { slot: position.slot, index: position.index, transaction, proof })
+        Ok(Receipt {
+            slot: position.slot,
+            index: position.index,
+            transaction,
+            proof,
+            disclosure: None,
+        })
     }
 
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {

@@ -127,7 +127,13 @@ impl ChangingCluster {
     pub fn receipt(&self, epoch: u64) -> Receipt {
         let proof =
             Proof::Pages { order: self.order(epoch, LOG.order(PLAIN)), pages: pages_of_note() };
-        Receipt { slot: NOTE.slot, index: NOTE.index, transaction: "note".into(), proof }
+        Receipt {
+            slot: NOTE.slot,
+            index: NOTE.index,
+            transaction: "note".into(),
+            proof,
+            disclosure: None,
+        }
     }
 }
 

@@ -76,7 +76,7 @@ fn receipt(slot: usize) -> Receipt {
     let (order, batch) = (LOG.order(slot), &LOG.batches[slot]);
     let transaction = batch.bytes().slice_ref(batch.transactions().next().unwrap());
     let proof = Proof::Whole { order, body: WholeBatch::Batch(batch.bytes().clone()) };
-    Receipt { slot: Slot(slot as u64), index: 0, transaction, proof }
+    Receipt { slot: Slot(slot as u64), index: 0, transaction, proof, disclosure: None }
 }
 
 #[tokio::test]

@@ -391,7 +391,13 @@ async fn renewing_gives_a_true_receipt_fresh_acks_and_exposes_one_that_retired_k
     );
     let order = block.prove(Slot(0), cluster.acks(0, block.block.statement())).unwrap();
     let proof = Proof::Pages { order, pages: Pages::of(thresholds, &batch).prove([0]).unwrap() };
-    let forged = Receipt { slot: Slot(0), index: 0, transaction: "pay mallory".into(), proof };
+    let forged = Receipt {
+        slot: Slot(0),
+        index: 0,
+        transaction: "pay mallory".into(),
+        proof,
+        disclosure: None,
+    };
     assert_eq!(client.cluster().verify(&forged), Ok(()), "offline, nothing can tell");
     assert!(matches!(client.renew(forged).await, Err(Error::Forged(_))));
 }

@@ -84,7 +84,7 @@ pub fn receipt_of_only(transaction: &[u8]) -> api::Receipt {
     let acks = acks(checkpoint.statement());
     let log = CheckpointProof { checkpoint, acks, leaf, path: Vec::new() };
     let (transaction, proof) = (Bytes::copy_from_slice(transaction), Proof::Compact { log, path });
-    Receipt { slot: Slot(0), index: 0, transaction, proof }.into()
+    Receipt { slot: Slot(0), index: 0, transaction, proof, disclosure: None }.into()
 }
 
 /// The page of `topic` for the first `slots` of a log of [`LONG`] slots, each of which holds `batch`.

@@ -191,6 +191,7 @@ fn receipts(slot: usize, index: u32) -> [Receipt; 2] {
         index,
         transaction: transaction.clone(),
         proof,
+        disclosure: None,
     })
 }
 

@@ -61,8 +61,13 @@ pub fn log() -> Log {
             .map(|key| Ack { signer: key.id(), signature: key.sign(&statement), epoch: 0 })
             .collect()
     };
-    let receipt =
-        |proof| Receipt { slot: Slot(1), index: 1, transaction: "pay bob 20".into(), proof };
+    let receipt = |proof| Receipt {
+        slot: Slot(1),
+        index: 1,
+        transaction: "pay bob 20".into(),
+        proof,
+        disclosure: None,
+    };
     let order = block.prove(Slot(1), acks(block.block.statement())).unwrap();
     let leaves = [
         Leaf::new(Slot(0), &opening, SlotKind::Legacy, SlotTime::Unknown, &Ok(Batch::default())),

@@ -194,6 +194,7 @@ impl SignedLog {
             index,
             transaction: transaction.clone(),
             proof,
+            disclosure: None,
         })
     }
 

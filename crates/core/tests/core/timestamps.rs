@@ -177,7 +177,7 @@ fn receipts_across_the_cut_over() -> Value {
         let acks = sign(charter, &old.secrets[..2], block.statement());
         let order = OrderProof { block, ..full.prove(Slot(2), acks).unwrap() };
         let proof = Proof::Whole { order, body: WholeBatch::Batch(batch.bytes().clone()) };
-        Receipt { slot: Slot(2), index: 0, transaction: due("new", 1), proof }
+        Receipt { slot: Slot(2), index: 0, transaction: due("new", 1), proof, disclosure: None }
     };
     receipts.case(&cluster, "after the cut-over", &receipt(full.block, &second), Some("payment"));
     let timing = full.block.timing.unwrap();

@@ -45,6 +45,6 @@ impl Settlement {
             single => single.clone(),
         };
         let transaction = self.envelopes.get(offset as usize)?.clone();
-        Some(Receipt { slot, index, transaction, proof })
+        Some(Receipt { slot, index, transaction, proof, disclosure: None })
     }
 }

@@ -5,11 +5,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::Deserialize;
-use tidelog_core::{Charter, Cluster, FileError, KeyError, Keyring, NodeId, Peer, ValidatorId};
+use tidelog_core::{
+    Charter, Cluster, FileError, KeyError, Keyring, NodeId, Peer, ValidatorId, read_secret,
+};
 use tidelog_store::ArchiveKey;
 
 use super::key_file::{Holder, KeyFile};
-use super::secret::{MirrorKey, read_secret};
+use super::secret::MirrorKey;
 
 /// Either kind of key file.
 #[derive(Clone, Deserialize)]

@@ -7,9 +7,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
     Charter, Cluster, Committee, FileError, Keyring, Member, NodeId, SecretKeys, ValidatorId,
+    read_secret,
 };
 
-use super::secret::{read_secret, replace_secret};
+use super::secret::replace_secret;
 
 /// The contents of a validator's key file.
 #[derive(Clone, Debug, Serialize, Deserialize)]

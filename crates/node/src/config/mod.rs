@@ -23,7 +23,9 @@ pub use identity::Identity;
 pub(crate) use identity::Secrets;
 pub(crate) use key_file::Holder;
 pub use key_file::KeyFile;
-pub use secret::{MirrorKey, read_secret, write_secret};
+pub(crate) use secret::replace_secret;
+pub use secret::{MirrorKey, write_secret};
+pub use tidelog_core::read_secret;
 use tidelog_core::{
     Charter, Cluster, FileError, Handover, Member, NodeId, Slot, Verifier, is_host_and_port,
     read_toml,

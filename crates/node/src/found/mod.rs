@@ -7,6 +7,7 @@ mod folder;
 mod mirrors;
 mod newcomers;
 mod payers;
+mod view_keys;
 
 pub use armor::Armored;
 pub use charter_file::CharterFile;
@@ -16,3 +17,4 @@ pub use mirrors::create_mirror;
 pub(crate) use newcomers::{bind_mark, redeem_mark, remove_mark};
 pub use newcomers::{create_newcomer, create_newcomer_with};
 pub use payers::{AccountKeys, DealtPayers, PAYER_KEY_FILE, add_payers};
+pub use view_keys::add_view_keys;

@@ -6,11 +6,12 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::Serialize;
 use tidelog_core::{
-    Account, Cluster, FileError, Hasher, KeyNumber, NumberedKey, Payer, PayerKey, Payers,
-    PayersError, Verifier, read_text,
+    Account, Cluster, FileError, Hasher, KeyNumber, NumberedKey, Parties, Party, Payer, PayerKey,
+    Payers, PayersError, Verifier, ViewKey, read_text,
 };
 
 use super::folder::{cannot_write, replace_file};
+use super::view_keys::add_view_keys;
 use crate::config::write_secret;
 
 /// The key that a payer's gateways use until it is lost or stolen.
@@ -52,9 +53,10 @@ impl AccountKeys {
 }
 
 /// Payers whose keys were all made in one place: for trials, tests and the lab. Payer I is called
-/// `payer-I`, and has account I, with one spare key.
+/// `payer-I`, and has account I, with one spare key and a view key.
 pub struct DealtPayers {
     keys: Vec<AccountKeys>,
+    view_keys: Vec<ViewKey>,
     list: Payers,
 }
 
@@ -70,7 +72,9 @@ impl DealtPayers {
             name: format!("payer-{number}"),
             keys: keys.public(),
         };
-        Ok(Self { list: Payers::new((0..).zip(&keys).map(payer))?, keys })
+        let list = Payers::new((0..).zip(&keys).map(payer))?;
+        let view_key = |it: &Payer| ViewKey { party: it.name.clone(), secret: rng.random() };
+        Ok(Self { view_keys: list.iter().map(view_key).collect(), list, keys })
     }
 
     /// What the cluster's rules must list.
@@ -78,12 +82,29 @@ impl DealtPayers {
         self.list.clone()
     }
 
+    /// The view key of each account's payer.
+    pub fn view_keys(&self) -> &[ViewKey] {
+        &self.view_keys
+    }
+
+    /// What the cluster's rules must list for their payments to be sealed.
+    pub fn parties(&self) -> Parties {
+        let party = |key: &ViewKey| Party {
+            name: key.party.clone(),
+            view_key: key.public(),
+            topics: Vec::new(),
+        };
+        Parties::new(self.view_keys.iter().map(party), false).expect("their names differ")
+    }
+
     /// Writes the keys of `account` into `folder`, and returns the path of the one to pay with.
     ///
     /// # Panics
     /// If that account was not dealt.
     pub fn write(&self, account: Account, folder: &Path) -> Result<PathBuf, FileError> {
-        self.keys[usize::from(account.0)].write(folder)
+        let place = usize::from(account.0);
+        let path = self.keys[place].write(folder)?;
+        add_view_keys(folder, &self.view_keys[place..=place]).map(|_| path)
     }
 }
 

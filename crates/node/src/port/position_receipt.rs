@@ -131,7 +131,7 @@ async fn prove(
         },
     };
     permit.charge_proof(Right::Read, codec::encode(&proof).len());
-    Ok(Receipt { slot, index, transaction, proof })
+    Ok(Receipt { slot, index, transaction, proof, disclosure: None })
 }
 
 /// What proves `entry` to a reader, but a checkpoint if one comes soon: its receipt need not hold the batch.

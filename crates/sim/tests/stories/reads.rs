@@ -133,6 +133,6 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
     let (bytes, path) = (batch.bytes().slice(..3), coding.chunk(ValidatorId(0)).path);
     let pages = PageProof { bytes, path, fingerprints: Bytes::new() };
     let (transaction, proof) = (Bytes::from("pay alice 10"), Proof::Pages { order, pages });
-    let receipt = Receipt { slot: Slot(1), index: 0, transaction, proof };
+    let receipt = Receipt { slot: Slot(1), index: 0, transaction, proof, disclosure: None };
     assert_eq!(receipt.verify(cluster.verifier()), Err(ProofError::Batch(Invalid::Prints)));
 }

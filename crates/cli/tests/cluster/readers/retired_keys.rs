@@ -97,6 +97,7 @@ fn retired_keys_cannot_make_up_a_payment_that_its_payer_never_signed() {
         index: 0,
         transaction,
         proof: Proof::Compact { log, path: Vec::new() },
+        disclosure: None,
     };
     fs::write(cluster.path("forged.json"), serde_json::to_vec(&forged).unwrap()).unwrap();
     assert!(

@@ -12,7 +12,7 @@ const INDEX: u32 = 61;
 
 fn receipt(slot: usize, index: u32, transaction: &[u8], proof: Proof) -> Value {
     let (slot, transaction) = (Slot(slot as u64), Bytes::copy_from_slice(transaction));
-    json!(Receipt { slot, index, transaction, proof })
+    json!(Receipt { slot, index, transaction, proof, disclosure: None })
 }
 
 pub fn page_receipt(log: &Log, slot: usize, index: u32) -> Value {

@@ -133,7 +133,7 @@ async fn save(
     let (proof, room) =
         services.epochs.while_member(prove).await.map_err(|_| Rejection::Timeout)?;
     permit.charge_proof(Right::Submit, codec::encode(&proof).len());
-    Ok((Receipt { slot, index, transaction, proof }, room))
+    Ok((Receipt { slot, index, transaction, proof, disclosure: None }, room))
 }
 
 async fn settle(

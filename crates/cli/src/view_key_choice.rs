@@ -1,0 +1,40 @@
+//! The options that say with which view keys a command opens sealed payments.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use tidelog_client::Options;
+use tidelog_core::ViewKeyFile;
+
+#[derive(clap::Args)]
+pub struct ViewKeyChoice {
+    /// Open sealed payments with the keys in this file. It can be repeated [default: view.keys
+    /// beside a gateway's --payer-key, or else beside the cluster file]
+    #[arg(long, env = "TIDELOG_VIEW_KEYS", value_name = "FILE")]
+    view_keys: Vec<PathBuf>,
+    /// Go on without any view key, though no sealed payment can then be read
+    // Gains the payers, times and positions of a topic for a firm that is no party. Off because a payee that has
+    // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
+    // journal/reading-sealed-payments.md.
+    #[arg(long)]
+    pub sealed: bool,
+}
+
+impl ViewKeyChoice {
+    /// `options` with this choice. By default it is the first file beside one of these `others`.
+    /// If there is none yet, it is each of them that appears later.
+    pub fn apply<'a>(
+        &self,
+        others: impl IntoIterator<Item = &'a Path>,
+        options: Options,
+    ) -> Result<Options> {
+        let mut files = self.view_keys.clone();
+        // A client passes over a file that does not exist.
+        files.iter().try_for_each(|path| ViewKeyFile::read(path).map(drop))?;
+        if files.is_empty() {
+            files.extend(others.into_iter().map(|it| it.with_file_name(ViewKeyFile::NAME)));
+            files = files.iter().find(|it| it.exists()).cloned().map_or(files, |it| vec![it]);
+        }
+        Ok(Options { view_key_files: files, sealed: self.sealed, ..options })
+    }
+}
