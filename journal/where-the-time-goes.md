@@ -1,0 +1,34 @@
+
+### The answer, for 1fc3f904
+
+This is one run, with 4 cores for each validator, ext4, `--links real` and packets of 1,500 bytes. Other tenants took 3% of the median machine's processors, 14% of the 90th percentile's, and 62% of the worst one's. [`scenarios/costs/phases.py`](../scenarios/costs/phases.py) made the table from the trace of steps, whose own cost is in the figures.
+Pairs are the median and the p99 in ms, over batches weighted by their bytes. Every answer was right, and 150,000 payments of 250 bytes were saved each second.
+
+| | good day, 10 to 29 s | 43 links at 10 Mbps, 40 to 89 s |
+| --- | --- | --- |
+| **until saved** | **604 / 840** | **836 / 1,272** |
+| the limit | 344 / 450 | 344 / 450 |
+| first offer until half of the machines have voted | 226 / 276 | 176 / 287 |
+| until 90% have | 352 / 389 | 351 / 395 |
+| until the last has | 492 / 790 | 451 / 987 |
+| first offer until half of the machines have the block | 461 / 598 | 668 / 887 |
+| until 90% have | 486 / 623 | 694 / 912 |
+| until the last has | 552 / 854 | 841 / 1,322 |
+| the block until two mirrors have its contents | 55 / 90 | 62 / 123 |
+| until all three have | 63 / 214 | 73 / 146 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 39%, 57% | 37%, 54% |
+| cores waiting for the disk | 4%, 5% | 4%, 6% |
+| the uplink in use | 11%, 25% | 22%, 47% |
+| the downlink in use | 7%, 9% | 9%, 77% |
+
+**The limit** is distance alone, from the round trips that the machines measured: the way from a gateway's home to the best leader, two round trips to that leader's nearest quorum, and the way of the (f + 1)-th ack back. Over the whole drop, with its first seconds, the waits were 848 / 1,688, and the longest was 4,637.
+
+**The machines mostly waited, and for each other.** A validator's ordering thread ran for 22% of the time and its network thread for 13%. Its disk had a request open for 28%. The tunnels between the machines took more processor time than the validator did.
+
+- On the good day, 143 ms of the median lie outside the way from the first offer to the block: the gateway's interval, its syncs, and the acks.
+- In the drop, votes come no later, and yet the block comes 207 ms later. So that loss is in agreement, and not in dispersal. A quorum of 86 then needs all 85 fast validators, the farthest included, or thin ones whose downlinks are three quarters full.
+- The drop's tail is its first five seconds. The leader was on a thin link, and the lead changed three times in 1.2 s, which cost everybody 1.8 to 2 s. The 13 firms behind thin links waited 3 to 4.6 s while they moved to other carriers.
+
+**The last machines were the robbed ones.** On the good day, three machines that lost 57 to 62% of their processors cast the last vote on 89% of the batches. They delay no payment, since a quorum does not need them. In the drop the last were those, and the thin links.
+
+So the cure is in how the machines coordinate: many carriers for each gateway for the tail, and early tips for the median.
