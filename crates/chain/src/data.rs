@@ -21,9 +21,15 @@ impl KeyHash {
     }
 }
 
-/// The first half of the hash of a payment's envelope, by which a retry is known without its batch.
+/// The first half of the hash of a payment's clear envelope, by which a retry is known without its batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ContentHash(pub [u8; 16]);
+
+impl ContentHash {
+    pub(crate) fn of(envelope: &[u8]) -> Self {
+        Self(short_hash(envelope))
+    }
+}
 
 fn short_hash(bytes: &[u8]) -> [u8; 16] {
     *Digest::of(bytes).0.first_chunk().expect("a digest is longer")
@@ -40,7 +46,7 @@ pub struct Request {
 impl Request {
     /// Hashes `envelope`.
     pub fn new(envelope: Envelope) -> Self {
-        let content = ContentHash(short_hash(envelope.bytes()));
+        let content = ContentHash::of(envelope.bytes());
         Self { key: KeyHash::of(envelope.key()), content, envelope }
     }
 

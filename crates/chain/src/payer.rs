@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Beat, CarryEvent, Digest, PayerSigner, SignedBatch, Term, Timestamp, ValidatorId, Verifier,
+    Beat, CarryEvent, Digest, PayerSigner, SealError, SignedBatch, Term, Timestamp, ValidatorId,
+    Verifier, ViewKeyring,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
@@ -30,6 +31,8 @@ pub struct Config {
     pub cluster: Arc<dyn Verifier>,
     /// The account's key.
     pub signer: PayerSigner,
+    /// Its payer's view keys, to which the driver may add at any time.
+    pub view_keys: Arc<ViewKeyring>,
     /// The validators that it may use, in the order in which it tries them. The first is its home.
     pub validators: Vec<ValidatorId>,
     /// Which keys its account has, and for how long they are kept.
@@ -116,14 +119,14 @@ impl Payer {
         history: Option<(Tip, Reach)>,
         backlog: Backlog,
     ) -> Self {
-        let Config { cluster, signer, validators, retention, deadline, seed } = config;
+        let Config { cluster, signer, view_keys, validators, retention, deadline, seed } = config;
         let ((tip, reach), running_time) = (history.unzip(), backlog.running_time);
         let floor = (!backlog.requests.is_empty()).then_some(backlog.absent_before);
         let horizon = Horizon::new(running_time, retention, reach, floor);
         let network = Network::new(validators, seed);
         let mut payer = Self {
             reader: Reader::new(cluster.clone(), signer.account(), horizon),
-            writer: Writer::new(cluster, signer, tip, backlog),
+            writer: Writer::new(cluster, signer, view_keys, tip, backlog),
             carriers: Carriers::new(now, network.home()),
             polls: Polls::new(network.home()),
             questions: Questions::new(),
@@ -233,8 +236,9 @@ impl Payer {
         self.writer.strike_off();
     }
 
-    /// Tells it that the `cluster` has another number of seats, of which it may use these `validators` (rule H12).
-    /// It must be told before it is given any proof of a slot with the new code.
+    /// Tells it that the `cluster` has another number of seats or other parties, and that it may use
+    /// these `validators` (rules H12 and Y2). It must be told before it is given any proof of a
+    /// slot under the new charter.
     pub fn handle_resize(
         &mut self,
         now: Duration,
@@ -390,6 +394,15 @@ impl Payer {
         self.reader.horizon.lacks_earlier_for(self.running_time)
     }
 
+    /// A view key that it lacks, and needs to read on or to sign. It pays nothing until it has that.
+    pub fn lacks_view_key(&self) -> Option<SealError> {
+        self.lacks_view_key_to_read().or_else(|| self.writer.lack())
+    }
+
+    fn lacks_view_key_to_read(&self) -> Option<SealError> {
+        self.writer.lack_at(self.reader.oldest().filter(|it| it.header.length > 0)?.slot)
+    }
+
     /// The keys that have no outcome yet.
     pub fn pending(&self) -> &Pending {
         self.writer.pending()
@@ -475,8 +488,9 @@ impl Payer {
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
-            && let Some(proven) =
-                self.reader.next(tip, self.room > 0, |it| self.writer.has_signed(it))
+            && let takes_keys = self.room > 0
+            && self.lacks_view_key_to_read().is_none()
+            && let Some(proven) = self.reader.next(tip, takes_keys, |it| self.writer.has_signed(it))
         {
             let header = proven.counted.header;
             let obstruction = self.obstruction();
@@ -560,7 +574,7 @@ impl Payer {
         if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
             self.writer.take_over(term, self.network.random(self.now));
         } else if self.writer.may_sign()
-            && self.knows_all_keys()
+            && self.can_pay()
             && let Some((bytes, count)) = self.carriers.room(self.now, &self.outstanding())
         {
             let first = self.writer.first_unsigned();
@@ -589,9 +603,11 @@ impl Payer {
         self.writer.idle_since().and_then(due).is_some_and(|at| at <= self.running_time)
     }
 
-    /// Whether a key that its history lacks is new.
-    fn knows_all_keys(&self) -> bool {
-        self.reader.horizon.is_reached(self.running_time) && self.lacks_earlier_for().is_none()
+    /// Whether a key that its history lacks is new, and can be sealed if it must be.
+    fn can_pay(&self) -> bool {
+        self.reader.horizon.is_reached(self.running_time)
+            && self.lacks_earlier_for().is_none()
+            && self.writer.lack().is_none()
     }
 
     fn hang_up(&mut self) {
@@ -612,7 +628,7 @@ impl Payer {
         if !has_read || self.writer.takeover().is_some() {
             return false;
         }
-        let has_keys = !self.pending().is_empty() && self.knows_all_keys();
+        let has_keys = !self.pending().is_empty() && self.can_pay();
         if self.writer.is_writer() {
             let is_overdue =
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;

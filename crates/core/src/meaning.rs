@@ -75,4 +75,15 @@ impl Meaning {
             None => (kind != SlotKind::Stale).then_some(Self::Plain),
         }
     }
+
+    /// What it does, if it is an envelope.
+    pub fn effect(&self) -> Option<Effect> {
+        match self {
+            Self::Payment(..) => Some(Effect::Pays),
+            Self::Cancellation(..) => Some(Effect::Cancels),
+            Self::Expired(..) => Some(Effect::Expires),
+            Self::Sealed(.., effect) => Some(*effect),
+            Self::Plain | Self::Unsigned(_) => None,
+        }
+    }
 }

@@ -160,6 +160,7 @@ fn start_paying(
     let driver = Handle::start(Setup {
         disk,
         config: tidelog_chain::Config {
+            view_keys: Arc::new(tidelog_core::ViewKeyring::new(committee.id(), [])),
             cluster: committee,
             signer,
             validators,

@@ -8,19 +8,22 @@
 //! | pays once | two envelopes with one key count in an account |
 //! | remembered | a gateway lacks a key that an application may still send |
 //! | deadlines | a payment with a deadline pays in a block that is unchecked or later, or readers give it another verdict |
+//! | sealed | a gateway's payment counts in the clear while there are parties, or its first reader cannot open it |
 //! | true answers | a gateway gives a key another outcome than readers find |
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidelog_chain::{ContentHash, KeyHash, Link, Request, Stated};
 use tidelog_core::{
     Account, Batch, Block, BlockNumber, ChainTip, CountedBatch, Counting, Digest, Envelope,
-    FullBlock, Header, KeyNumber, KeyRetention, Leaf, Meaning, PayerHeader, Position, Slot,
-    SlotKind, Timestamp, ValidatorId, ValidatorSet, Verifier,
+    FullBlock, Header, KeyNumber, KeyRetention, Leaf, Meaning, PayerHeader, Position, Sealed, Slot,
+    SlotKind, Timestamp, ValidatorId, ValidatorSet, Verifier, ViewKeyring, ViewPublicKey,
 };
 
 use crate::clocks::check_not_backdated;
+use crate::payers::add_view_keys;
 
 /// Where a key was used, and what it has paid unless it was cancelled or has expired.
 pub(crate) type Outcome = (Position, Option<ContentHash>);
@@ -42,6 +45,8 @@ pub(crate) struct Chains {
     sendings: BTreeMap<(ValidatorId, Digest), u32>,
     /// The epoch in which each honest lane last took each batch from its queue.
     taken_in: BTreeMap<(ValidatorId, Digest), u64>,
+    /// What each reader opens payments with.
+    keyrings: BTreeMap<ViewPublicKey, ViewKeyring>,
     read: BTreeMap<(Account, KeyHash), Outcome>,
     answered: BTreeSet<(Account, KeyHash, Position, Option<[u8; 16]>)>,
     /// The true time at which each key was first offered, and the place in `retentions` of the
@@ -80,6 +85,7 @@ impl Chains {
             later: BTreeMap::new(),
             taken_in: BTreeMap::new(),
             offered: BTreeMap::new(),
+            keyrings: BTreeMap::new(),
             were_late: BTreeSet::new(),
             liars,
             signed,
@@ -205,6 +211,9 @@ impl Chains {
         // Nor does a batch count that has the format of another protocol.
         let is_outdated =
             is_outdated || part.context.is_some() != verifier.rules().protocol.has_timestamps();
+        // Nor one that has payments, and is sealed for other parties (rule Y2).
+        let names_others = part.context.is_some_and(|it| it.parties != counting.parties);
+        let is_outdated = is_outdated || (names_others && header.length > 0);
         let tip = self.tip(part.account);
         let (counts, what) = match tip {
             _ if !is_own && !is_thiefs => (false, "forged-batch"),
@@ -227,9 +236,12 @@ impl Chains {
         let Some(account) = leaf.kind.account() else { return };
         for (index, bytes) in (0..).zip(batch.transactions()) {
             let bytes = batch.bytes().slice_ref(bytes);
-            let Some(envelope) = Envelope::parse(bytes.clone()) else { continue };
+            let Some(envelope) = self.open(leaf.slot, account, &bytes) else { continue };
             let (meaning, what) = judge(account, leaf, envelope.clone());
-            let found = Meaning::of(leaf.kind, leaf.time, &bytes);
+            let found = Meaning::of(leaf.kind, leaf.time, &bytes).map(|meaning| match meaning {
+                Meaning::Sealed(account, _, effect) => effect.meaning(account, envelope.clone()),
+                clear => clear,
+            });
             assert_eq!(found, meaning, "deadlines: {leaf:?}");
             self.note(what);
             let Some(meaning) = meaning else { continue };
@@ -244,6 +256,29 @@ impl Chains {
                 check_not_backdated(leaf, *sent);
             }
         }
+    }
+
+    /// The envelope in a `transaction` of `account`, as its first reader gets it with no other
+    /// party's keys.
+    fn open(&mut self, slot: Slot, account: Account, transaction: &Bytes) -> Option<Envelope> {
+        let newest = self.later.values().next_back().unwrap_or(&self.verifier).clone();
+        let parties = newest.party_lists().at(slot);
+        let Some(sealed) = Sealed::parse(transaction.clone()) else {
+            let envelope = Envelope::parse(transaction.clone())?;
+            let is_offered = self.offered.contains_key(&(account, KeyHash::of(envelope.key())));
+            assert!(parties.is_empty() || !is_offered, "sealed: slot {slot} is in the clear");
+            return Some(envelope);
+        };
+        let payer = newest.rules().payers.name(account).expect("it is listed");
+        let reader = parties.readers(parties.get(payer)?, sealed.topics())[0];
+        let keyring = self.keyrings.entry(reader.view_key).or_insert_with(|| {
+            let keyring = ViewKeyring::new(newest.cluster(), []);
+            add_view_keys(&keyring, &*newest, &reader.name);
+            keyring
+        });
+        let opened = keyring.open(parties, payer, account, &sealed);
+        self.note(if parties.changed_in() == 0 { "sealed-key" } else { "rotated-view-key" });
+        Some(opened.unwrap_or_else(|why| panic!("sealed: slot {slot}: {why}")).envelope)
     }
 
     pub fn on_offered(&mut self, account: Account, key: KeyHash, now: Timestamp) {

@@ -90,14 +90,18 @@ impl Shape {
     #[must_use]
     pub fn founded_under(mut self, protocol: Protocol) -> Self {
         (self.rules.protocol, self.hands_over) = (protocol, true);
+        self.rules.parties = Default::default();
         // Real keys sign under no earlier protocol.
         Self { signatures: Signatures::Modelled, ..self }
     }
 
-    /// Lists the accounts below `count`.
+    /// Lists the accounts below `count`, and parties if the protocol has those.
     #[must_use]
     pub fn with_payers(mut self, count: u16) -> Self {
         self.rules.payers = crate::payers::list(count);
+        if self.rules.protocol.has_timestamps() {
+            self.rules.parties = crate::payers::parties(&self.rules.payers, 0);
+        }
         self
     }
 

@@ -1,6 +1,7 @@
 //! What may be signed, and what is proven. A mistake here can pay a key twice.
 
 mod ages;
+mod contents;
 mod former_counters;
 mod lists;
 mod pending;

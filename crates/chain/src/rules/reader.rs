@@ -82,6 +82,11 @@ impl Reader {
         self.proven.values().next_back().map(|it| &it.counted)
     }
 
+    /// The oldest one.
+    pub fn oldest(&self) -> Option<&CountedBatch> {
+        self.proven.values().next().map(|it| &it.counted)
+    }
+
     /// Whether the batch that has this chain hash before it is proven, and waits for an earlier one.
     pub fn has_successor_of(&self, hash: &Digest) -> bool {
         self.proven.values().any(|it| it.counted.before == *hash)
@@ -132,16 +137,17 @@ impl Reader {
         self.horizon.may_begin_at(counted.slot, oldest.age()).then_some(tip)
     }
 
-    /// The batch after `tip`, if it is proven and its transactions are known. Another copy's keys need room.
+    /// The batch after `tip`, if it is proven and its transactions are known. Another copy's
+    /// keys need room, and their view key.
     pub fn next(
         &mut self,
         tip: &Tip,
-        has_room: bool,
+        takes_keys: bool,
         is_own: impl Fn(&CountedBatch) -> bool,
     ) -> Option<Proven> {
         let first = self.proven.first_entry()?;
         let Proven { counted, batch, .. } = first.get();
-        let fits = has_room || counted.header.length == 0;
+        let fits = takes_keys || counted.header.length == 0;
         if counted.before != tip.hash || !((fits && batch.is_some()) || is_own(counted)) {
             return None;
         }

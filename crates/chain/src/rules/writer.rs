@@ -18,15 +18,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, Commitment, CountedBatch, Counting, Digest, MAX_BATCH_BYTES, Meaning, OrderProof,
-    PayerSigner, Placement, SignedBatch, Term, Thresholds, Timestamp, Verifier,
+    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, Parties,
+    PayerSigner, Placement, SealError, SignedBatch, Slot, Term, Thresholds, Timestamp, Verifier,
+    ViewKeyring,
 };
 
 use super::ages::WINDOW;
+use super::contents::Contents;
 use super::lists::Predecessors;
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
-use crate::data::{KeyRecord, Link, Number, Request, Signing, Tip, Verdict, is_takeover};
+use crate::data::{Link, Number, Request, Signing, Tip, is_takeover};
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
 /// batch in one page, so none is made larger.
@@ -77,6 +79,7 @@ pub struct Unanswered {
 pub struct Writer {
     cluster: Arc<dyn Verifier>,
     signer: PayerSigner,
+    contents: Contents,
     /// `None` until an empty folder knows where to begin.
     tip: Option<Tip>,
     pending: Pending,
@@ -95,6 +98,7 @@ impl Writer {
     pub fn new(
         cluster: Arc<dyn Verifier>,
         signer: PayerSigner,
+        view_keys: Arc<ViewKeyring>,
         tip: Option<Tip>,
         mut backlog: Backlog,
     ) -> Self {
@@ -102,9 +106,12 @@ impl Writer {
         let signings = std::mem::take(&mut backlog.signings);
         let pending = Pending::restore(backlog);
         let (unanswered, takeover) = Default::default();
+        let account = signer.account();
+        let payer = cluster.rules().payers.name(account).unwrap_or_default().into();
         let mut writer = Self {
             cluster,
             signer,
+            contents: Contents { view_keys, payer, account },
             tip,
             pending,
             rests_below: 0,
@@ -127,7 +134,10 @@ impl Writer {
         if !extends || numbers.start < self.first_unsigned() || self.unanswered.len() == WINDOW {
             return;
         }
-        let batch = self.batch_of(numbers.clone(), cancels_below);
+        let named = header.part.context.map_or(0, |it| it.parties);
+        let parties = self.cluster.party_lists().changed_in(named);
+        let batch = parties.and_then(|it| self.batch_of(it, numbers.clone(), cancels_below));
+        let Some(batch) = batch else { return };
         let signed = SignedBatch { header, bytes: batch.bytes().clone() };
         // It may have counted under an earlier charter, which had its key and its number of seats.
         let is_code = |it: &Thresholds| Commitment::of(*it, batch.bytes()) == header.commitment();
@@ -177,10 +187,11 @@ impl Writer {
             .is_some_and(|tip| tip.is_own && tip.height.is_some() && tip.term.is_some_and(is_ours))
     }
 
-    /// Goes on in a `cluster` with another number of seats (rule H12).
+    /// Goes on in a `cluster` with another number of seats or other parties (rules H12 and Y2).
     pub fn resize(&mut self, cluster: Arc<dyn Verifier>) {
+        let is_resized = cluster.thresholds() != self.cluster.thresholds();
         self.cluster = cluster;
-        if let Some((_, SignedBatch { header, .. })) = self.takeover.take() {
+        if let Some((_, SignedBatch { header, .. })) = self.takeover.take_if(|_| is_resized) {
             self.sign_takeover(header.part.term.counter, header.part.previous);
         }
     }
@@ -194,6 +205,20 @@ impl Writer {
         };
         self.unanswered.front().is_some_and(|it| !is_current(it))
             || self.unanswered.iter().any(|it| it.is_recalled)
+    }
+
+    /// The view key without which it can neither write nor read a batch at `slot`, if it lacks that.
+    pub fn lack_at(&self, slot: Slot) -> Option<SealError> {
+        self.contents.lack(self.cluster.party_lists().at(slot))
+    }
+
+    /// The same for new batches.
+    pub fn lack(&self) -> Option<SealError> {
+        self.contents.lack(self.parties())
+    }
+
+    fn parties(&self) -> &Parties {
+        self.cluster.party_lists().newest()
     }
 
     /// Whether its `clock` has fallen far behind the timestamp of an unanswered batch.
@@ -308,7 +333,8 @@ impl Writer {
         let first = keys.peek()?.0;
         let (mut bytes, mut page_bytes, most_bytes) = (0, 0, size.bytes.min(MAX_BATCH_BYTES));
         let fitting = keys.take(size.count.max(1)).take_while(|(number, request)| {
-            let length = envelope(*number, request, cancels_below).len();
+            let length =
+                Contents::most_bytes(self.parties(), &envelope(*number, request, cancels_below));
             bytes += Batch::LENGTH_BYTES + length;
             page_bytes += GRPC_ENTRY_BYTES + length;
             *number == first || (bytes <= most_bytes && page_bytes <= GRPC_PAGE_BYTES)
@@ -342,7 +368,7 @@ impl Writer {
         let (counter, previous) = (self.tip?.term?.counter, self.end()?);
         let height = self.tip?.height? + self.unanswered.len() as u64 + 1;
         let elapsed = span.end.saturating_sub(span.start).as_millis() as u64;
-        let batch = self.batch_of(numbers.clone(), cancels_below);
+        let batch = self.batch_of(self.parties(), numbers.clone(), cancels_below)?;
         let placement = Placement { counter, previous, elapsed, timestamp: clock, height };
         let signed = self.signer.sign(&Counting::of(&*self.cluster), placement, &batch);
         let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
@@ -374,12 +400,18 @@ impl Writer {
         // A takeover has no `elapsed`, so the next batch takes up the time before it.
         self.answered_at.take_if(|_| !is_takeover(&counted.header));
         self.tip_at = *self.answered_at.get_or_insert(running);
+        let keys_in = |batch: &Batch| {
+            self.contents.keys(self.cluster.party_lists().at(proof.slot), &proof, batch)
+        };
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
                 self.tip_at = own.signed_at;
                 self.rests_below = own.numbers.end;
                 let requests = self.pending.within(own.numbers).map(|(_, request)| request);
-                let keys = keys_of(&proof, &own.batch, requests.take_while(|_| !own.is_recalled));
+                let keys = match own.is_recalled {
+                    true => keys_in(&own.batch),
+                    false => Contents::own_keys(&proof, &own.batch, requests),
+                };
                 (own.batch, keys)
             }
             // It has taken the place of the first unanswered batch, so all of those are dead.
@@ -393,7 +425,7 @@ impl Writer {
                 self.unanswered.clear();
                 let batch =
                     batch.expect("the reader passes on another's batch only with its bytes");
-                let keys = keys_of(&proof, &batch, std::iter::empty());
+                let keys = keys_in(&batch);
                 self.pending.withdraw_behind_conflict(&keys);
                 (batch, keys)
             }
@@ -411,10 +443,15 @@ impl Writer {
         self.unanswered.back().map(|last| last.after).or(self.tip.map(|tip| tip.hash))
     }
 
-    fn batch_of(&self, numbers: Range<Number>, cancels_below: Number) -> Batch {
+    fn batch_of(
+        &self,
+        parties: &Parties,
+        numbers: Range<Number>,
+        cancels_below: Number,
+    ) -> Option<Batch> {
         let keys = self.pending.within(numbers);
         let envelopes = keys.map(|(number, it)| envelope(number, it, cancels_below));
-        Batch::of(envelopes).expect("an envelope is a transaction")
+        self.contents.batch(parties, &Vec::from_iter(envelopes))
     }
 
     fn remember(
@@ -444,34 +481,9 @@ impl Writer {
     }
 }
 
-fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_, [u8]> {
+fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_, Envelope> {
     if number >= cancels_below {
-        return request.envelope().bytes()[..].into();
+        return Cow::Borrowed(request.envelope());
     }
-    request.cancellation().envelope().bytes().to_vec().into()
-}
-
-/// The keys that `batch` uses up in the slot of `proof`, as its readers judge that. A thief may have
-/// filled it with anything. `own` has the request behind each transaction, whose hashes are
-/// known already, or else has none.
-fn keys_of<'a>(
-    proof: &OrderProof,
-    batch: &Batch,
-    mut own: impl Iterator<Item = &'a Request>,
-) -> Vec<KeyRecord> {
-    let (kind, time) = (proof.kind(), proof.block.slot_time());
-    let record = |(transaction, index): (&[u8], u32)| {
-        let known = own.next();
-        let meaning = Meaning::of(kind, time, &batch.bytes().slice_ref(transaction))?;
-        let (envelope, unpaid) = match meaning {
-            Meaning::Payment(_, envelope) => (envelope, None),
-            Meaning::Cancellation(_, envelope) => (envelope, Some(Verdict::Cancelled)),
-            Meaning::Expired(_, envelope) => (envelope, Some(Verdict::Expired)),
-            Meaning::Plain | Meaning::Unsigned(_) | Meaning::Sealed(..) => return None,
-        };
-        let request = known.map_or_else(|| Cow::Owned(Request::new(envelope)), Cow::Borrowed);
-        let verdict = unpaid.unwrap_or(Verdict::Paid(request.content()));
-        Some(KeyRecord { key: request.key(), index, verdict })
-    };
-    batch.transactions().zip(0..).filter_map(record).collect()
+    Cow::Owned(request.cancellation().envelope().clone())
 }

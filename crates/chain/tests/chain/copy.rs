@@ -8,7 +8,8 @@ use tidelog_core::{
     CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, Timestamp, ValidatorId,
 };
 
-use crate::log::{CLUSTER, signer};
+use crate::log::{CLUSTER, Log, signer};
+use crate::parties::PAYERS_KEYS;
 
 pub const KEEP: Duration = Duration::from_secs(60);
 
@@ -20,6 +21,7 @@ pub fn config(key: u8) -> Config {
     Config {
         cluster: CLUSTER.clone(),
         signer: signer(key),
+        view_keys: PAYERS_KEYS.clone(),
         validators: (0..4).map(ValidatorId).collect(),
         retention: Retention { stated: Stated(vec![(Slot(0), KEEP)]), ..Retention::default() },
         deadline: None,
@@ -65,6 +67,14 @@ impl Copy {
         let (index, streams, questions, sent, downloads, tip, signings) = Default::default();
         let clock = today();
         Self { config, payer, index, streams, questions, sent, downloads, clock, tip, signings }
+    }
+
+    /// Tells it of the newest epoch of `log`, as a client does before it passes on any proof.
+    pub fn follow(&mut self, now: Duration, log: &Log) {
+        if self.config.cluster.epoch() != log.cluster.epoch() {
+            self.config.cluster = log.cluster.clone();
+            self.payer.handle_resize(now, log.cluster.clone(), self.config.validators.clone());
+        }
     }
 
     /// Starts it again from its folder.
@@ -132,7 +142,7 @@ impl Copy {
         self.offer(now, request);
     }
 
-    fn offer(&mut self, now: Duration, request: Request) -> Option<Admission> {
+    pub fn offer(&mut self, now: Duration, request: Request) -> Option<Admission> {
         let absent_at = self.tip.map_or(Digest::ZERO, |it| it.hash);
         let is_new = !self.index.contains_key(&request.key());
         let admission = is_new.then(|| self.payer.handle_request(now, &request, absent_at));

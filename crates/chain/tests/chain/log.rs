@@ -8,6 +8,8 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{Answer, Question};
 use tidelog_core::*;
 
+use crate::parties::{Amended, PAYEES_KEYS, PAYER, PAYERS_KEYS};
+
 pub const ACCOUNT: Account = Account(7);
 /// Real beats are a little slower than the 10 s that they stand for.
 pub const BEAT: Duration = Duration::from_millis(10_500);
@@ -47,6 +49,8 @@ pub struct Log {
     pub slots: Vec<Ordered>,
     /// The rules under which it orders.
     pub counting: Counting<'static>,
+    /// Its newest epoch.
+    pub cluster: Arc<dyn Verifier>,
     /// When it last got a beat.
     beat_at: Duration,
     /// The timestamp of its next cuts. Without one, their blocks are unchecked.
@@ -57,7 +61,13 @@ impl Log {
     pub fn new() -> Self {
         let last = FullBlock::genesis(counting().thresholds);
         let (slots, beat_at, checked_at) = Default::default();
-        Self { last, slots, counting: counting(), beat_at, checked_at }
+        Self { last, slots, counting: counting(), cluster: CLUSTER.clone(), beat_at, checked_at }
+    }
+
+    /// Enters an epoch in which the payer has a new view key, or its first.
+    pub fn change_parties(&mut self) {
+        self.cluster = Arc::new(Amended::after(&*self.cluster, self.last.block.end_slot()));
+        self.counting.parties = self.cluster.epoch();
     }
 
     /// Gets the next beat if that is due. As in a real log, a stall or a leap adds only one.
@@ -109,8 +119,23 @@ impl Log {
         self.slots.iter().filter(|it| it.proof.before.is_some())
     }
 
-    /// What a payee makes of each transaction in the batches that count.
+    /// What the payee makes of each transaction in the batches that count. Only the payer can open
+    /// a cancellation.
     pub fn meanings(&self) -> Vec<(Position, Option<Meaning>, Duration)> {
+        let open = |(position, meaning, at): (Position, _, _)| {
+            let Some(Meaning::Sealed(account, sealed, effect)) = meaning else {
+                return (position, meaning, at);
+            };
+            let keys = if effect == Effect::Cancels { &PAYERS_KEYS } else { &PAYEES_KEYS };
+            let parties = self.cluster.party_lists().at(position.slot);
+            let opened = keys.open(parties, PAYER, account, &sealed).ok();
+            (position, opened.map(|it| effect.meaning(account, it.envelope)), at)
+        };
+        self.raw_meanings().into_iter().map(open).collect()
+    }
+
+    /// The same for a stranger.
+    pub fn raw_meanings(&self) -> Vec<(Position, Option<Meaning>, Duration)> {
         let mut all = Vec::new();
         for Ordered { proof, batch, at } in self.chain() {
             let batch = batch.clone().unwrap_or_default();

@@ -1,6 +1,7 @@
 //! Random schedules. Copies are forked, restarted and emptied at any step, while validators reorder,
 //! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
-//! blocks are checked or not. In others, a thief signs false times. `SEEDS=20000` tries more of them.
+//! blocks are checked or not. In others, a thief signs false times, or charters list parties and
+//! rotate view keys. `SEEDS=20000` tries more of them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use tidelog_core::{Batch, CarryEvent, Digest, DropReason, Meaning, Placement, Si
 
 use crate::copy::{Copy, KEEP, config, today};
 use crate::log::{counting, signer};
+use crate::parties::LAST_EPOCH;
 use crate::world::{World, seconds};
 
 const STEPS: usize = 1500;
@@ -29,6 +31,7 @@ struct Schedule {
     is_alone: bool,
     has_deadlines: bool,
     has_thief: bool,
+    has_parties: bool,
 }
 
 /// How often each thing has happened.
@@ -39,6 +42,7 @@ struct Counts {
     cancelled: u64,
     expired: u64,
     meaningless: u64,
+    sealed: u64,
 }
 
 impl Schedule {
@@ -57,6 +61,10 @@ impl Schedule {
         }
         if self.has_thief && self.random.random_bool(0.01) {
             self.forge_time();
+        }
+        let may_rotate = self.has_parties && self.world.log.cluster.epoch() < LAST_EPOCH;
+        if may_rotate && self.random.random_bool(0.004) {
+            self.world.log.change_parties();
         }
         match self.random.random_range(0..1000) {
             0..200 => self.pay(place),
@@ -118,6 +126,8 @@ impl Schedule {
 
     fn carry(&mut self, place: usize) {
         let Self { random, world, copies, seen, .. } = self;
+        // Until it hears of a charter, a copy goes on sending what it has sealed for the former one.
+        let is_deaf = copies[place].config.cluster.epoch() < world.log.cluster.epoch();
         let Copy { streams, payer, .. } = &mut copies[place];
         let Some((call, stream)) = streams.iter_mut().choose(random) else { return };
         let mut tell = |event| payer.handle_event(world.now, *call, event);
@@ -138,7 +148,10 @@ impl Schedule {
             }
             seen.push(batch);
         }
-        stream.news.extract_if(.., |_| random.random_bool(0.7)).for_each(|(_, event)| tell(event));
+        stream
+            .news
+            .extract_if(.., |_| !is_deaf && random.random_bool(0.7))
+            .for_each(|(_, event)| tell(event));
         if random.random_bool(0.02) {
             payer.handle_failure(world.now, *call);
         }
@@ -147,6 +160,7 @@ impl Schedule {
     fn answer(&mut self, place: usize) {
         let Self { random, world, copies, .. } = self;
         let copy = &mut copies[place];
+        copy.follow(world.now, &world.log);
         let due = Vec::from_iter(copy.questions.extract_if(.., |_, _| random.random_bool(0.8)));
         for (call, (_, mut question)) in due {
             let (lie, slot) =
@@ -243,6 +257,12 @@ impl Schedule {
                 (position, unpaid.unwrap_or(Verdict::Paid(request.content()))),
             ));
         }
+        for (position, meaning, _) in self.world.log.raw_meanings() {
+            let is_sealed = matches!(meaning, Some(Meaning::Sealed(..)));
+            let has_parties = !self.world.log.cluster.party_lists().at(position.slot).is_empty();
+            assert!(meaning.is_none() || is_sealed == has_parties, "{meaning:?} at {position}");
+            counts.sealed += u64::from(is_sealed);
+        }
         let keys = BTreeSet::from_iter(records.iter().map(|(key, _)| key));
         assert_eq!(keys.len(), records.len(), "a key counts twice");
         for (key, outcome) in self.copies.iter().chain(&self.snapshots).flat_map(|it| &it.index) {
@@ -255,10 +275,15 @@ impl Schedule {
 }
 
 fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
+    run_all_with(is_alone, has_deadlines, has_thief, false);
+    run_all_with(is_alone, has_deadlines, has_thief, true);
+}
+
+fn run_all_with(is_alone: bool, has_deadlines: bool, has_thief: bool, has_parties: bool) {
     let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
     let mut counts = Counts::default();
     for seed in 0..seeds {
-        println!("seed {seed}");
+        println!("seed {seed}, with parties: {has_parties}");
         let (random, world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
         let (copies, snapshots, seen, keys, signing_key) = Default::default();
         let mut schedule = Schedule {
@@ -272,6 +297,7 @@ fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
             is_alone,
             has_deadlines,
             has_thief,
+            has_parties,
         };
         schedule.add_copy();
         (0..STEPS).for_each(|_| schedule.step());
@@ -279,12 +305,12 @@ fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
         schedule.check(&mut counts);
     }
     println!("{counts:?}");
-    let Counts { paid, punctual, cancelled, expired, meaningless } = counts;
+    let Counts { paid, punctual, cancelled, expired, meaningless, sealed } = counts;
     let tries_enough = match has_deadlines {
         true => [paid, punctual, cancelled, expired, meaningless].iter().all(|it| *it > 3 * seeds),
         false => paid > 20 * seeds && cancelled > seeds,
     };
-    assert!(tries_enough, "the schedules try too little");
+    assert!(tries_enough && (!has_parties || sealed > 10 * seeds), "the schedules try too little");
 }
 
 #[test]

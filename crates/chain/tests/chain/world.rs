@@ -123,6 +123,7 @@ impl World {
             }
         }
         for (place, copy) in copies.iter_mut().enumerate() {
+            copy.follow(now, &self.log);
             self.carry(place, copy);
             for (call, (validator, question)) in std::mem::take(&mut copy.questions) {
                 let mut answer = self.log.answer(question).unwrap();

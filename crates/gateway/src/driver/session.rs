@@ -62,6 +62,8 @@ pub struct Session {
     epoch: u64,
     /// Of how many changes in the number of seats the machine knows.
     resizes: usize,
+    /// The epoch of the last change of parties that it knows.
+    parties: u64,
     fails_over: bool,
     metrics: Metrics,
     pending_limit: u64,
@@ -101,6 +103,7 @@ impl Session {
             needed_retention: config.retention.needed,
             epoch: known.epoch(),
             resizes: config.cluster.sizes().changes(),
+            parties: config.cluster.rules().parties.changed_in(),
             fails_over: config.validators.len() > 1,
             payer: Payer::new(now, config, history, backlog),
             folder,
@@ -202,9 +205,10 @@ impl Session {
             self.payer.handle_charters(self.now(), Stated::of(&cluster, self.key.0));
         }
         // A client also gets other validators when its only one has left.
-        let now = (cluster.sizes().changes(), self.client.fails_over());
-        if (self.resizes, self.fails_over) != now {
-            (self.resizes, self.fails_over) = now;
+        let parties = cluster.party_lists().newest().changed_in();
+        let now = (cluster.sizes().changes(), parties, self.client.fails_over());
+        if (self.resizes, self.parties, self.fails_over) != now {
+            (self.resizes, self.parties, self.fails_over) = now;
             self.payer.handle_resize(
                 self.now(),
                 cluster.charter().signers().clone(),

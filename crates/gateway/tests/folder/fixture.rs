@@ -207,6 +207,7 @@ impl Gateway {
         let config = Config {
             cluster: CLUSTER.clone(),
             signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(key)]).unwrap(),
+            view_keys: Arc::new(tidelog_core::ViewKeyring::new(CLUSTER.id(), [])),
             validators: vec![ValidatorId(0)],
             retention: Retention {
                 stated: Stated(vec![(Slot(0), limits.keep)]),

@@ -156,6 +156,10 @@ pub(super) fn shape_for_handovers(seed: u64, accounts: u16, rng: &mut ChaCha8Rng
         false => self::shape(seed, Some(n), rng),
     };
     (shape.hands_over, shape.has_witnesses) = (true, rng.random_ratio(1, 4));
+    // Some pay in the clear, until a charter lists parties.
+    if seed % 3 == 1 {
+        shape.rules.parties = Default::default();
+    }
     shape
 }
 

@@ -1,7 +1,7 @@
 //! What operators do in a history with handovers, amid the ordinary faults.
 //!
 //! They approve charters at any moment, also rivals and also during a handover. A charter may change the window, the
-//! leader views, the coin, the payers' keys and retention, and the keys or holders of up to f seats. A seat goes to a newcomer only
+//! leader views, the coin, the payers' keys and retention, the parties, and the keys or holders of up to f seats. A seat goes to a newcomer only
 //! if its disk may be harmed in this phase, since it then counts among the f. The leaver's machine is destroyed
 //! some time after the handover. Once the faults have ended, that waits until it has handed on what it accepted.
 
@@ -68,8 +68,9 @@ fn draft(nemesis: &mut Nemesis) -> Terms {
 fn change_payers(terms: &mut Terms, rng: &mut ChaCha8Rng) {
     match rng.random_range(0..8) {
         0 => terms.amend(terms.protocol, |it| it.key_retention.seconds = key_retention(rng)),
-        1 => payers::add_account(&mut terms.payers),
+        1 => payers::add_account(terms),
         2 => payers::strike_first_key(&mut terms.payers, Account(rng.random_range(0..ACCOUNTS))),
+        3 | 4 => payers::change_parties(terms),
         _ => {}
     }
 }

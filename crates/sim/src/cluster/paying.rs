@@ -76,7 +76,7 @@ impl Cluster {
 
     /// Lists one more account in `terms`, and strikes off the first key of account 0.
     pub fn change_payers(&mut self, terms: &mut Terms) -> &mut Self {
-        payers::add_account(&mut terms.payers);
+        payers::add_account(terms);
         payers::strike_first_key(&mut terms.payers, Account(0));
         self
     }

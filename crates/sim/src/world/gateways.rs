@@ -2,6 +2,7 @@
 //! each key as soon as it may.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
@@ -10,13 +11,13 @@ use tidelog_chain::{
     Request, Retention, Role, Signing, Tip,
 };
 use tidelog_core::{
-    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId,
+    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId, ViewKeyring,
 };
 
 use super::{Happening, World};
 use crate::chains::Outcome;
 use crate::clocks::shifted;
-use crate::payers::signer;
+use crate::payers::{add_view_keys, signer};
 
 /// Names a gateway from one start to its end. It is also its name as a client of the validators.
 pub(crate) type GatewayId = u64;
@@ -63,6 +64,12 @@ impl Gateway {
     }
 }
 
+/// Gives a gateway the view keys that its payer has in the charters that it knows.
+fn read_view_keys(Config { cluster, signer, view_keys, .. }: &Config) {
+    let payer = cluster.rules().payers.name(signer.account()).expect("it is listed");
+    add_view_keys(view_keys, &**cluster, payer);
+}
+
 impl World {
     /// Starts a gateway of `account` on an empty folder, with the key of that `number`.
     pub fn start_gateway(
@@ -75,6 +82,7 @@ impl World {
         let config = Config {
             cluster: self.newest_verifier().clone(),
             signer: signer(self.verifier(), account, number),
+            view_keys: Arc::new(ViewKeyring::new(self.verifier().cluster(), [])),
             validators,
             retention: Retention {
                 stated: self.audit.chains.stated(account),
@@ -83,6 +91,7 @@ impl World {
             deadline,
             seed: Digest(self.rng.random()),
         };
+        read_view_keys(&config);
         let machine = Payer::new(self.now, config.clone(), None, Backlog::default());
         let (outcomes, takeovers, tip, links, signings, alarm) = Default::default();
         self.resume_gateway(Gateway {
@@ -135,6 +144,7 @@ impl World {
         it.config.signer = signer(self.verifier(), it.config.signer.account(), number);
         it.config.seed = Digest(self.rng.random());
         it.config.validators = self.seats_from(it.config.validators[0]);
+        read_view_keys(&it.config);
         let pending = it.machine.pending();
         let request = |number| Some((number, pending.get(number)?.clone()));
         let backlog = Backlog {
@@ -189,8 +199,10 @@ impl World {
         // A client follows handovers before it takes a proof, and need not do so earlier.
         let has_proof =
             matches!(reply, Reply::Answer(..) | Reply::Event(_, CarryEvent::Ordered(..)));
-        if has_proof && cluster.sizes() != config.cluster.sizes() {
+        let parties = [&cluster, &config.cluster].map(|it| it.rules().parties.changed_in());
+        if has_proof && (cluster.sizes() != config.cluster.sizes() || parties[0] != parties[1]) {
             config.cluster = cluster.clone();
+            read_view_keys(config);
             machine.handle_resize(self.now, cluster, validators);
         }
         // The driver asks for a proven beat now and then, and follows the charters before it.

@@ -74,6 +74,7 @@ fn histories_in_which_gateways_pay_keep_every_promise() {
         "batch-ahead-of-log",
         "fork-gateway",
         "forgotten-key",
+        "sealed-key",
         "lost-history",
         "late-folder",
         "expired-key",
@@ -121,7 +122,9 @@ fn histories_with_handovers_keep_every_promise() {
     assert_passed(&tally);
     let lies = ["race-charters", "false-handovers", "overstay", "former-keys"];
     for trouble in
-        ["handover", "newcomer", "carried-over-batch", "wipe", "roll-back"].into_iter().chain(lies)
+        ["handover", "newcomer", "carried-over-batch", "rotated-view-key", "wipe", "roll-back"]
+            .into_iter()
+            .chain(lies)
     {
         assert!(tally.troubles[trouble] > 20, "{trouble} is rare");
     }

@@ -1,0 +1,152 @@
+//! What goes into the account's batches, and which keys a batch has used up (rules Y2 and Y4).
+//!
+//! Requests are kept in the clear, and sealed for each batch by the parties that it names. So a
+//! key is the same key under every view key, and nothing is sealed for a charter that has ended.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+use std::thread;
+
+use tidelog_core::{
+    Account, Batch, Effect, Envelope, Meaning, OrderProof, Parties, PayerView, SealError, Sealed,
+    Unreadable, ViewKeyring,
+};
+
+use crate::data::{ContentHash, KeyHash, KeyRecord, Request, Verdict};
+
+/// To seal or open an envelope takes about as long as to do so with this many more bytes.
+const BYTES_FOR_KEYS: usize = 1000;
+/// A thread gets at least this much work, which takes several times as long as to start it.
+const BYTES_FOR_A_THREAD: usize = 300_000;
+const MOST_THREADS: usize = 8;
+
+/// One account's view of its batches.
+#[derive(Clone)]
+pub struct Contents {
+    pub view_keys: Arc<ViewKeyring>,
+    pub payer: String,
+    pub account: Account,
+}
+
+impl Contents {
+    /// Why it can neither seal nor open under these `parties`, if it cannot.
+    pub fn lack(&self, parties: &Parties) -> Option<SealError> {
+        (!parties.is_empty()).then(|| self.view(parties).as_payer().err())?
+    }
+
+    /// The most bytes that `envelope` takes in a batch that names these `parties`.
+    pub fn most_bytes(parties: &Parties, envelope: &Envelope) -> usize {
+        if parties.is_empty() { envelope.bytes().len() } else { Sealed::most_bytes(envelope) }
+    }
+
+    /// The batch of `envelopes` for these `parties`, unless it [lacks](Self::lack) their key.
+    ///
+    /// A payment that they refuse was taken under an earlier charter. It becomes a cancellation,
+    /// since its payee could not read it.
+    pub fn batch(&self, parties: &Parties, envelopes: &[Cow<Envelope>]) -> Option<Batch> {
+        if parties.is_empty() {
+            return Batch::of(envelopes.iter().map(|it| it.bytes()));
+        }
+        let seal = |envelopes: &[Cow<Envelope>]| {
+            let mut view = self.view(parties);
+            let mut bytes =
+                Vec::with_capacity(envelopes.iter().map(|it| Sealed::most_bytes(it)).sum());
+            let mut ranges = Vec::with_capacity(envelopes.len());
+            for envelope in envelopes {
+                let start = bytes.len();
+                if view.seal(envelope, &mut bytes).is_err() {
+                    view.seal(&Envelope::cancellation(envelope.key()).ok()?, &mut bytes).ok()?;
+                }
+                ranges.push(start..bytes.len());
+            }
+            Some((bytes, ranges))
+        };
+        let bytes = envelopes.iter().map(|it| it.bytes().len()).sum();
+        let parts: Vec<_> = in_parts(envelopes, bytes, seal).into_iter().collect::<Option<_>>()?;
+        Batch::of(
+            parts.iter().flat_map(|(bytes, ranges)| ranges.iter().map(|it| &bytes[it.clone()])),
+        )
+    }
+
+    /// The keys that a `batch` of this copy uses up in the slot of `proof`. It holds the
+    /// `requests`, or their cancellations, so nothing is opened or hashed.
+    pub fn own_keys<'a>(
+        proof: &OrderProof,
+        batch: &Batch,
+        requests: impl Iterator<Item = &'a Request>,
+    ) -> Vec<KeyRecord> {
+        let record = |((transaction, index), request): ((_, u32), &Request)| {
+            let verdict = verdict(meaning(proof, batch, transaction)?.effect()?, request.content());
+            Some(KeyRecord { key: request.key(), index, verdict })
+        };
+        batch.transactions().zip(0..).zip(requests).filter_map(record).collect()
+    }
+
+    /// The same for any batch, which a thief may have filled with anything. It must not
+    /// [lack](Self::lack) the key of the slot's `parties`.
+    pub fn keys(&self, parties: &Parties, proof: &OrderProof, batch: &Batch) -> Vec<KeyRecord> {
+        let record = |view: &mut PayerView, (transaction, index): (&[u8], u32)| {
+            let meaning = meaning(proof, batch, transaction)?;
+            let effect = meaning.effect()?;
+            let envelope = match meaning {
+                Meaning::Sealed(_, sealed, _) => view.open(&sealed).map(|it| it.envelope),
+                Meaning::Payment(_, it)
+                | Meaning::Cancellation(_, it)
+                | Meaning::Expired(_, it) => Ok(it),
+                Meaning::Plain | Meaning::Unsigned(_) => return None,
+            };
+            let (key, content) = match envelope.map(Request::new) {
+                Ok(request) => (request.key(), request.content()),
+                // No request has that content, so each gets a conflict.
+                Err(Unreadable::Broken { key }) => {
+                    (KeyHash::of(&key?), ContentHash::of(transaction))
+                }
+                Err(other) => unreachable!("the payer's key takes every way, but {other}"),
+            };
+            Some(KeyRecord { key, index, verdict: verdict(effect, content) })
+        };
+        let records = |transactions: &[(&[u8], u32)]| {
+            let mut view = self.view(parties);
+            Vec::from_iter(transactions.iter().filter_map(|it| record(&mut view, *it)))
+        };
+        let transactions = Vec::from_iter(batch.transactions().zip(0..));
+        in_parts(&transactions, batch.bytes().len(), records).concat()
+    }
+
+    fn view<'a>(&'a self, parties: &'a Parties) -> PayerView<'a> {
+        self.view_keys.of_payer(parties, &self.payer, self.account)
+    }
+}
+
+fn meaning(proof: &OrderProof, batch: &Batch, transaction: &[u8]) -> Option<Meaning> {
+    Meaning::of(proof.kind(), proof.block.slot_time(), &batch.bytes().slice_ref(transaction))
+}
+
+fn verdict(effect: Effect, content: ContentHash) -> Verdict {
+    match effect {
+        Effect::Pays => Verdict::Paid(content),
+        Effect::Cancels => Verdict::Cancelled,
+        Effect::Expires => Verdict::Expired,
+    }
+}
+
+/// The results of `work` on consecutive parts of `envelopes`, which have so many `bytes`. A large
+/// batch is shared among threads, since the gateway's one writer waits for it.
+fn in_parts<T: Sync, R: Send>(
+    envelopes: &[T],
+    bytes: usize,
+    work: impl Fn(&[T]) -> R + Sync,
+) -> Vec<R> {
+    let threads = (bytes + envelopes.len() * BYTES_FOR_KEYS) / BYTES_FOR_A_THREAD;
+    let length = envelopes.len().div_ceil(threads.clamp(1, MOST_THREADS));
+    let (mut parts, work) = (envelopes.chunks(length.max(1)), &work);
+    thread::scope(|scope| {
+        let first = parts.next();
+        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || work(part)));
+        let others = Vec::from_iter(parts.map(start)).into_iter();
+        let others = others.map(|(part, thread)| {
+            thread.ok().and_then(|it| it.join().ok()).unwrap_or_else(|| work(part))
+        });
+        first.map(work).into_iter().chain(others).collect()
+    })
+}
