@@ -1,3 +1,11 @@
+# Where the time goes at 128 validators
+
+## The first question for many machines
+
+Written before the run. Before gateways spread their batches and mirrors get shards, where does a payment's time go at full size, on a good day and in the brief's drop? How far is that from the limit, and which machines are last?
+
+One machine cannot say. It holds about 32 validators, which then compete for its cores, and a phase's last machine is then the scheduler's choice.
+The smallest cluster that answers has a machine for each of 128 validators and three mirrors. One traced run of `scenarios/main-job/drop-128.toml` has both days.
 
 ### The answer, for 1fc3f904
 
