@@ -30,6 +30,7 @@ use tidelog_daemon::log::STDERR;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_postgres::error::SqlState;
 
 use crate::access::{self, Access};
 use crate::daemon::{WARNINGS, start_log};
@@ -176,8 +177,11 @@ impl Export<'_> {
     /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
     fn awaits_tables(&self, error: &anyhow::Error) -> bool {
         // The class of errors about missing objects and rights, also those that a trigger needs.
-        let is_of_schema = state_of(error).is_some_and(|it| it.code().starts_with("42"));
-        error.is::<Unsealed>() || self.has_opened && is_of_schema
+        let state = state_of(error);
+        let is_of_schema = state.is_some_and(|it| it.code().starts_with("42"));
+        // A table can go between any two statements, also after it was seen to exist.
+        let is_gone = state == Some(&SqlState::UNDEFINED_TABLE);
+        error.is::<Unsealed>() || is_gone || self.has_opened && is_of_schema
     }
 
     /// Exports until the log ends or something fails, and returns the table's position.

@@ -228,6 +228,36 @@ fn an_exporter_neither_creates_tables_nor_goes_on_in_restored_ones_that_have_no_
 
 #[test]
 #[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_waits_for_tables_that_a_restore_drops_while_it_first_opens_them() {
+    let cluster = Cluster::running(4);
+    let postgres = database(&cluster);
+    postgres.dump();
+    let _restore = postgres.silent_session(
+        "BEGIN; LOCK tidelog_position;
+         DO $$ BEGIN
+             WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND locktype = 'relation')
+             LOOP PERFORM pg_sleep(0.01); END LOOP;
+         END $$;
+         DROP TABLE tidelog, tidelog_position; COMMIT",
+    );
+    let locks = "SELECT count(*) FROM pg_locks WHERE relation = 'tidelog_position'::regclass";
+    until("the restore has begun", || postgres.query(locks) == "1");
+    let mut exporter = Exporter::start(&cluster, &postgres, &[]);
+    until("it waits", || {
+        exporter.assert_running();
+        exporter.logged().contains("export-tables create")
+    });
+    postgres.restore("--clean --if-exists");
+    cluster.submit(0, "pay alice");
+    adopt_as_they_are(&cluster, &postgres);
+    until("it goes on", || {
+        exporter.assert_running();
+        is_exported(&postgres)
+    });
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
 fn an_exporter_waits_for_another_tables_key_that_its_trigger_needs() {
     let cluster = Cluster::running(4);
     let postgres = database(&cluster);
