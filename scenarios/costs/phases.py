@@ -92,6 +92,14 @@ def weighted(pairs: Iterable[tuple[float, float]], share: float) -> float:
     return ordered[bisect_left(sums, share * sums[-1])][0] if ordered else float("nan")
 
 
+def counted(histogram: Json) -> Iterator[tuple[float, float]]:
+    """The waits of one of the lab's histograms, whose buckets double in width from 256 ms on."""
+    ms, counts = histogram["counts"]
+    for count in counts:
+        yield ms, count
+        ms += 1 << max(0, ms.bit_length() - 8)
+
+
 def row(*cells: object) -> None:
     texts = (f"{it:,.0f}" if isinstance(it, float) else str(it) for it in cells)
     print("|", " | ".join(texts), "|")
@@ -131,6 +139,7 @@ class Run:
 
         self.seconds = seconds
         self.records = [record for _, record in load("*.record.json.gz")]
+        self.groups = [it for record in self.records for it in record["seen"]["groups"]]
         self.samples = [shares for _, shares in load("threads.json.gz")]
         self.steps = {int(path.name.split(".")[0]): it for path, it in load("*.steps.json.gz")}
         self.hosts = {
@@ -188,7 +197,7 @@ class Run:
         faulty = (len(self.validators) - 1) // 3
         rounds = 4 * sorted(way(leader, it) for it in self.validators)[-faulty - 1]
         waits = []
-        for group in (it for record in self.records for it in record["seen"]["groups"]):
+        for group in self.groups:
             home = group["node"]
             acks = sorted(way(leader, it) + way(it, home) for it in self.validators)[faulty]
             waits.append((way(home, leader) + rounds + acks, sum(group["due"][self.seconds])))
@@ -196,11 +205,10 @@ class Run:
 
     def show_limit(self) -> None:
         led = {node: sum(at in self.moments for at in it["led"]) for node, it in self.steps.items()}
-        leaders = {"the best": min(self.validators, key=self.limit_ms)}
+        leaders = {"the best leader": min(self.validators, key=self.limit_ms)}
         leaders["the one that led most"] = max(led, key=led.__getitem__)
-        heading("distance alone, under", "leader", "median, ms", "p99, ms")
         for name, leader in leaders.items():
-            row(name, leader, *self.limit_ms(leader))
+            row(f"distance alone, under {name} ({leader})", *self.limit_ms(leader))
 
     def show_machines(self) -> None:
         def share_of_link(node: int, way: str) -> float:
@@ -227,7 +235,7 @@ class Run:
         for shares in self.samples:
             here = defaultdict(list)
             for name, share in shares.items():
-                here[re.sub(r"[\d:-]*/\d+$", "", name)].append(share)
+                here[re.sub(r"(?<=kworker).*|[\d:-]*/\d+$", "", name)].append(share)
             for kind, threads in here.items():
                 kinds[kind].append(threads)
         heading(
@@ -255,6 +263,14 @@ class Run:
                 row(phase.name, node, 100 * share, *cores, cap, far)
 
     def show(self) -> None:
+        waits = [
+            it
+            for group in self.groups
+            for of in group["latency"][self.seconds]
+            for it in counted(of)
+        ]
+        heading("until saved, ms", "median", "p99")
+        row("measured", float(weighted(waits, 0.5)), float(weighted(waits, 0.99)))
         if all(it["machine"]["round_trips_us"] for it in self.hosts.values()):
             self.show_limit()
         phases = self.phases()
