@@ -414,6 +414,11 @@ impl Payer {
         self.waits_from(self.writer.rests_below())
     }
 
+    /// The pending keys from this number on wait to be signed.
+    pub fn first_unsigned(&self) -> Number {
+        self.writer.first_unsigned().max(self.pending().first_number())
+    }
+
     /// How many of its batches may still count.
     pub fn unanswered(&self) -> usize {
         self.writer.unanswered().len()

@@ -23,6 +23,7 @@ use crate::forks::ForkWatch;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
+use crate::queue::Application;
 use crate::receipts::Receipts;
 use crate::signer_metrics::SignerMetrics;
 use crate::{Error, beats};
@@ -179,8 +180,10 @@ fn start_paying(
     })?;
     Ok((
         Payments {
+            application: Application::unique(),
             driver,
             chain_end,
+            first_receipts: receipts.clone(),
             receipts,
             import,
             denial,

@@ -25,6 +25,7 @@ mod key_header;
 mod metrics;
 mod payments;
 mod port;
+mod queue;
 mod reads;
 mod receipts;
 mod refusal;

@@ -14,10 +14,11 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
-use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled, State};
+use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled};
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
+use crate::queue::Application;
 use crate::receipts::Receipts;
 use crate::request::{self, repeats};
 
@@ -30,11 +31,18 @@ const CANCEL_WAIT: Duration = Duration::from_secs(10);
 /// The pause before an import that has failed goes on.
 const IMPORT_AGAIN: Duration = Duration::from_secs(5);
 
+/// The pause before a group that has exceeded its application's share is offered again.
+const OFFER_AGAIN: Duration = Duration::from_millis(10);
+
+/// Each application has its own, and so waits only behind its own requests.
 #[derive(Clone)]
 pub struct Payments {
+    pub application: Application,
     pub driver: Handle,
     pub chain_end: ChainEnd,
     pub receipts: Receipts,
+    /// For the answers to payments, which must not wait behind questions about old keys.
+    pub first_receipts: Receipts,
     /// The keys of an earlier release's outbox, which the chain does not know.
     pub import: Option<Import>,
     /// Tells the driver what the nodes say while none lets it submit.
@@ -143,6 +151,12 @@ impl Accepted {
 }
 
 impl Payments {
+    /// The same, with a share and turns of its own.
+    pub fn for_another_application(&self) -> Self {
+        let [receipts, first_receipts] = [(); 2].map(|()| self.receipts.with_own_turns());
+        Self { application: Application::unique(), receipts, first_receipts, ..self.clone() }
+    }
+
     /// Checks what an application asks for, and puts it in an envelope.
     pub fn draft(
         &self,
@@ -249,7 +263,8 @@ impl Payments {
     ) -> Result<Offered, Refusal> {
         let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
         let read_until = started.map_or(Slot(0), |it| it.next_slot);
-        let offer = || self.driver.offer(requests.clone(), sequence.cloned(), read_until);
+        let offer =
+            || self.driver.offer(self.application, requests.clone(), sequence.cloned(), read_until);
         self.patiently(wait, offer).await
     }
 
@@ -333,7 +348,7 @@ impl Payments {
     /// receipt too is made from the disk, so that all later ones are the same.
     pub async fn status_after(&self, key: &str, outcome: Outcome) -> Result<Status, Refusal> {
         match outcome {
-            Outcome::Recorded(record) => self.status_of(Known::Settled(record)).await,
+            Outcome::Recorded(record) => settled(&self.first_receipts, record).await,
             Outcome::SavedEarlier(_) | Outcome::CancelledEarlier => self.status(key).await,
         }
     }
@@ -365,16 +380,10 @@ impl Payments {
     }
 
     async fn status_in_chain(&self, key: &[u8]) -> Result<Status, Refusal> {
-        self.status_of(self.look_up(KeyHash::of(key)).await?).await
-    }
-
-    async fn status_of(&self, known: Known) -> Result<Status, Refusal> {
-        let Known::Settled(record) = known else { return Ok(Status::Pending) };
-        let receipt = Box::new(self.receipts.of(record).await?);
-        Ok(match Reason::of(record.verdict) {
-            None => Status::Saved(receipt),
-            Some(reason) => Status::Cancelled(reason, Some(receipt)),
-        })
+        match self.look_up(KeyHash::of(key)).await? {
+            Known::Pending => Ok(Status::Pending),
+            Known::Settled(record) => settled(&self.receipts, record).await,
+        }
     }
 
     /// A folder may be old or damaged, and another copy may pay. So the chain is read before a key is called unknown.
@@ -444,8 +453,8 @@ impl Payments {
         loop {
             match (call().await, wait) {
                 (Err(Refusal::Busy | Refusal::Starting(_)), Wait::ForRoom) => {
-                    let takes_keys = |it: &State| it.role != Role::Starting && !it.is_busy();
-                    self.driver.wait_for(|it| takes_keys(it) || it.role == Role::CutOff).await?;
+                    tokio::time::sleep(OFFER_AGAIN).await;
+                    self.driver.wait_for(|it| it.role != Role::Starting).await?;
                 }
                 (Err(starting @ Refusal::Starting(_)), Wait::Briefly) => {
                     let started = self.driver.wait_for(|it| it.role != Role::Starting);
@@ -474,4 +483,12 @@ impl Payments {
         let is_retry = paid.is_some_and(|paid| repeats(request.envelope(), &paid));
         if is_retry { Ok(Outcome::Recorded(record)) } else { Err(Box::new(Refusal::Conflict)) }
     }
+}
+
+async fn settled(receipts: &Receipts, record: Record) -> Result<Status, Refusal> {
+    let receipt = Box::new(receipts.of(record).await?);
+    Ok(match Reason::of(record.verdict) {
+        None => Status::Saved(receipt),
+        Some(reason) => Status::Cancelled(reason, Some(receipt)),
+    })
 }

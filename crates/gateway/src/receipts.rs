@@ -2,9 +2,13 @@
 //!
 //! What the folder lacks of those is fetched from the log, and gives the same receipt. Cutting takes the
 //! batch's code, so the last few are kept for the other keys of their batches.
+//!
+//! Few batches are read or coded at once. Each application waits in a queue of its own for that, where
+//! its requests for one batch count as one, and only the heads of those queues compete.
 
+use std::collections::HashMap;
 use std::num::NonZeroUsize;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -31,12 +35,30 @@ struct Coded {
     pages: Option<Pages>,
 }
 
-type Cell = Arc<OnceCell<Arc<Coded>>>;
+type Cell = OnceCell<Arc<Coded>>;
 /// A batch on its way from the log. That goes on when its callers give up, or on a thin link no retry would get further.
 type Download = Shared<BoxFuture<'static, Result<Arc<Coded>, Refusal>>>;
 /// Room for one batch, from before it is read until it is coded. Blocking work shares it, since that goes on
 /// when its caller hangs up.
-type Turn = Arc<OwnedSemaphorePermit>;
+type Turn = Arc<[OwnedSemaphorePermit; 2]>;
+
+/// Takes a turn among an application's own requests, and then among all.
+#[derive(Clone)]
+struct Turns {
+    own: Arc<Semaphore>,
+    shared: Arc<Semaphore>,
+}
+
+impl Turns {
+    fn among(shared: Arc<Semaphore>) -> Self {
+        Self { own: Arc::new(Semaphore::new(LOADING)), shared }
+    }
+
+    async fn next(&self) -> Turn {
+        let own = self.own.clone().acquire_owned().await.expect("it stays open");
+        Arc::new([own, self.shared.clone().acquire_owned().await.expect("it stays open")])
+    }
+}
 
 /// Clones share what they keep.
 #[derive(Clone)]
@@ -44,29 +66,48 @@ pub struct Receipts {
     evidence: Evidence,
     client: Client,
     chains: Chains,
-    kept: Arc<Mutex<LruCache<Slot, Cell>>>,
+    kept: Arc<Mutex<LruCache<Slot, Arc<Coded>>>>,
     downloads: Arc<Mutex<LruCache<Slot, Download>>>,
-    reading: Arc<Semaphore>,
-    fetching: Arc<Semaphore>,
+    /// The batches that requests with these turns wait for.
+    wanted: Arc<Mutex<HashMap<Slot, Weak<Cell>>>>,
+    reading: Turns,
+    fetching: Turns,
 }
 
 impl Receipts {
     pub fn new(evidence: Evidence, client: Client) -> Self {
         let (chains, kept) = (client.chains(), Arc::new(Mutex::new(LruCache::new(KEPT))));
-        let [reading, fetching] = [(); 2].map(|()| Arc::new(Semaphore::new(LOADING)));
+        let [reading, fetching] = [(); 2].map(|()| Turns::among(Arc::new(Semaphore::new(LOADING))));
         let downloads = Arc::new(Mutex::new(LruCache::new(KEPT)));
-        Self { evidence, client, chains, kept, downloads, reading, fetching }
+        Self {
+            evidence,
+            client,
+            chains,
+            kept,
+            downloads,
+            wanted: Arc::default(),
+            reading,
+            fetching,
+        }
+    }
+
+    /// A clone whose requests do not wait behind all of this one's.
+    pub fn with_own_turns(&self) -> Self {
+        let [reading, fetching] =
+            [&self.reading, &self.fetching].map(|it| Turns::among(it.shared.clone()));
+        Self { wanted: Arc::default(), reading, fetching, ..self.clone() }
     }
 
     pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
         let position = record.position;
-        let cell = self.kept.lock().get_or_insert(position.slot, Cell::default).clone();
-        let Coded { order, batch, pages } = &**cell.get_or_try_init(|| self.load(record)).await?;
+        let coded = self.coded(record).await?;
+        let Coded { order, batch, pages } = &*coded;
         let transaction = batch.transactions().nth(position.index as usize);
         let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
         let Some((transaction, pages)) = transaction.zip(pages) else {
             // It may hold the whole batch (rule P9), so only a few are fetched at once.
-            let _turn = turn(&self.fetching).await;
+            drop(coded);
+            let _turn = self.fetching.next().await;
             return Ok(self.client.receipt(position).await?);
         };
         // A slice would keep the whole batch in memory.
@@ -81,6 +122,30 @@ impl Receipts {
         })
     }
 
+    async fn coded(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
+        let slot = record.position.slot;
+        if let Some(coded) = self.kept.lock().get(&slot) {
+            return Ok(coded.clone());
+        }
+        let cell = self.cell(slot);
+        let load = async || {
+            let coded = self.load(record).await?;
+            self.kept.lock().put(slot, coded.clone());
+            Ok(coded)
+        };
+        cell.get_or_try_init(load).await.cloned()
+    }
+
+    fn cell(&self, slot: Slot) -> Arc<Cell> {
+        let mut wanted = self.wanted.lock();
+        wanted.get(&slot).and_then(Weak::upgrade).unwrap_or_else(|| {
+            wanted.retain(|_, it| it.strong_count() > 0);
+            let cell = Arc::default();
+            wanted.insert(slot, Arc::downgrade(&cell));
+            cell
+        })
+    }
+
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
         let slot = record.position.slot;
         let begun = self.downloads.lock().get(&slot).cloned();
@@ -90,7 +155,7 @@ impl Receipts {
         {
             return Ok(coded);
         }
-        let reading = turn(&self.reading).await;
+        let reading = self.reading.next().await;
         // Bytes that give no pages may be another batch's, which has taken the place of a lost one.
         if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await?
             && let coded = self.code(order, batch, reading.clone()).await?
@@ -100,7 +165,7 @@ impl Receipts {
         }
         // A request that needs the log waits with no batch in hand, and holds up none that the folder can answer.
         drop(reading);
-        let fetching = turn(&self.fetching).await;
+        let fetching = self.fetching.next().await;
         let (stored, batch) = self.read(record, fetching.clone()).await?;
         let order = match stored {
             Some(order) => order,
@@ -167,10 +232,6 @@ impl Receipts {
     }
 }
 
-async fn turn(turns: &Arc<Semaphore>) -> Turn {
-    turns.clone().acquire_owned().await.expect("it stays open").into()
-}
-
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> Result<T, Refusal> {
@@ -179,4 +240,25 @@ async fn blocking<T: Send + 'static>(
 
 async fn joined<T>(task: JoinHandle<T>) -> Result<T, Refusal> {
     task.await.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::StreamExt;
+    use futures::stream::FuturesUnordered;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_application_waits_for_one_turn_however_many_requests_another_has() {
+        let shared = Arc::new(Semaphore::new(LOADING));
+        let [busy, other] = [(); 2].map(|()| Turns::among(shared.clone()));
+        let mut flood: FuturesUnordered<_> = (0..20).map(|_| busy.next()).collect();
+        let mut held = Vec::from_iter(std::iter::from_fn(|| flood.next().now_or_never()?));
+        assert_eq!(held.len(), LOADING);
+        let mut turn = other.next().boxed();
+        assert!((&mut turn).now_or_never().is_none());
+        held.pop();
+        assert!(flood.next().now_or_never().is_none() && turn.now_or_never().is_some());
+    }
 }

@@ -59,6 +59,11 @@ pub enum Refusal {
     #[error("the gateway has as much in progress as it can hold; try again shortly")]
     Busy,
     #[error(
+        "more is offered than the log takes, so this payment would wait until the gateway's \
+         --deadline cancelled it; its key is unused, so try again shortly"
+    )]
+    Overloaded,
+    #[error(
         "the folder is full of keys that are too young to forget; try again later, or restart the \
          gateway with a higher --disk-mb, or have a charter state a shorter --key-retention for its account"
     )]
@@ -178,7 +183,9 @@ impl Refusal {
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
-            Self::Busy | Self::Full => (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted),
+            Self::Busy | Self::Overloaded | Self::Full => {
+                (StatusCode::TOO_MANY_REQUESTS, Code::ResourceExhausted)
+            }
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
             | Self::TooSmall

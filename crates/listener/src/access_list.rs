@@ -9,13 +9,13 @@
 //! | --- | --- |
 //! | the port is full | the oldest newcomer from the address that has most |
 //! | the strangers exceed their share | the oldest stranger from the address that has most |
-//! | a client exceeds its share | its connection that has been idle longest. If none is idle, the request is refused, unless it has priority and one has carried no such request. |
+//! | a client exceeds its share | its connection that has been unused longest. If all are in use, the request is refused, unless it has priority and one is idle or has carried no such request. |
 //! | a client leaves the list, or loses a right | every connection that it has used |
 
 use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, Request, header};
 use parking_lot::Mutex;
@@ -26,6 +26,7 @@ use crate::client::{Client, Credential, Entry, Role};
 use crate::connection::Connection;
 use crate::descriptors::Shares;
 use crate::error::{Denial, Error};
+use crate::holding::Holding;
 use crate::tls::Tls;
 use crate::unrecognised::Unrecognised;
 
@@ -65,8 +66,6 @@ struct Recognised {
     /// Every client that has made a request on it. The connection counts against the share of the
     /// first.
     users: Vec<Credential>,
-    /// Whether it has carried a request with [priority](Role::has_priority).
-    has_priority: bool,
 }
 
 impl<R: Role> AccessList<R> {
@@ -139,7 +138,10 @@ impl<R: Role> AccessList<R> {
             state.clients.insert(credential, kept.unwrap_or_else(|| Client::new(entry)));
         }
         let revoked = |_: &_, it: &mut Recognised| it.users.iter().any(|u| leaving.contains_key(u));
-        state.recognised.extract_if(revoked).for_each(|(_, it)| it.connection.close());
+        state.recognised.extract_if(revoked).for_each(|(_, it)| {
+            it.connection.move_to(None);
+            it.connection.close();
+        });
         state.tls = tls;
         state.share_out(shares);
     }
@@ -219,26 +221,31 @@ impl<R: Role> AccessList<R> {
             if !known.users.contains(&credential) {
                 known.users.push(credential);
             }
-            known.has_priority |= has_priority;
+            if has_priority {
+                let owner = known.users[0];
+                state.clients[&owner].connections.lock().prefer(connection.number);
+            }
             return Ok(client);
         }
         if !state.newcomers.contains(connection) && !state.strangers.contains(connection) {
             return Err(Denial::Unavailable("this connection is closing".into()));
         }
-        for surplus in state.surplus(credential, 1) {
-            let yields = has_priority && !state.recognised[&surplus.number].has_priority;
-            if surplus.usage().0 && !yields {
-                return Err(client.busy("has too many connections"));
-            }
-            state.close(&surplus);
+        let choose =
+            |it: &Holding| if has_priority { it.dispensable() } else { it.unused(Instant::now()) };
+        if !state.make_room(&client, 1, choose) {
+            return Err(client.busy("has too many connections"));
         }
         state.newcomers.remove(connection);
         state.strangers.remove(connection);
         connection.input.charge_to(&client.input, &client.frames);
         state.recognised.insert(
             connection.number,
-            Recognised { connection: connection.clone(), users: vec![credential], has_priority },
+            Recognised { connection: connection.clone(), users: vec![credential] },
         );
+        connection.move_to(Some(client.connections.clone()));
+        if has_priority {
+            client.connections.lock().prefer(connection.number);
+        }
         Ok(client)
     }
 }
@@ -247,8 +254,8 @@ impl<R> State<R> {
     /// Closes what does not fit the new `shares`.
     fn share_out(&mut self, shares: Shares) {
         self.shares = shares;
-        for credential in Vec::from_iter(self.clients.keys().copied()) {
-            self.surplus(credential, 0).iter().for_each(|connection| self.close(connection));
+        for client in Vec::from_iter(self.clients.values().cloned()) {
+            self.make_room(&client, 0, Holding::first_to_go);
         }
         while self.strangers.count() > self.shares.strangers
             && let Some(connection) = self.strangers.first_to_go()
@@ -257,22 +264,20 @@ impl<R> State<R> {
         }
     }
 
-    /// The connections that a client must give up to have room for `more`: idle ones first, and last the busy ones with priority.
-    fn surplus(&self, credential: Credential, more: usize) -> Vec<Arc<Connection>> {
-        let share = self.shares.client(self.clients[&credential].requests.limit());
-        if self.recognised.len() + more <= share {
-            return Vec::new();
+    /// Closes the connections of a `client` that `choose` names, until it has room for `more`. It
+    /// says whether that has succeeded.
+    fn make_room(
+        &mut self,
+        client: &Client<R>,
+        more: usize,
+        choose: impl Fn(&Holding) -> Option<u64>,
+    ) -> bool {
+        let share = self.shares.client(client.requests.limit());
+        while client.connections.lock().count() + more > share {
+            let Some(number) = choose(&client.connections.lock()) else { return false };
+            self.close(&self.recognised[&number].connection.clone());
         }
-        let own = self.recognised.values().filter(|it| it.users[0] == credential);
-        let mut own: Vec<_> = own.collect();
-        let surplus = (own.len() + more).saturating_sub(share);
-        if surplus > 0 {
-            own.sort_by_cached_key(|it| {
-                let (is_busy, last_used) = it.connection.usage();
-                (is_busy, is_busy && it.has_priority, last_used)
-            });
-        }
-        own.into_iter().take(surplus).map(|it| it.connection.clone()).collect()
+        true
     }
 
     fn make_stranger(&mut self, connection: &Arc<Connection>) {
@@ -286,6 +291,7 @@ impl<R> State<R> {
     }
 
     fn close(&mut self, connection: &Arc<Connection>) {
+        connection.move_to(None);
         connection.close();
         if self.recognised.remove(&connection.number).is_none() {
             self.newcomers.remove(connection);
@@ -311,6 +317,31 @@ mod tests {
         fn update(&self, _: &Self) -> bool {
             true
         }
+    }
+
+    #[tokio::test]
+    async fn a_client_beyond_its_share_loses_only_connections_that_it_has_stopped_using() {
+        let entry =
+            Entry { name: "c".into(), credential: Credential::None, requests: 4, role: Plain };
+        let list = AccessList::new(Access { tls: None, clients: vec![entry] }, 200).unwrap();
+        let request = Request::get("/").header(header::HOST, "localhost").body(()).unwrap();
+        let call = |connection: &Arc<Connection>| {
+            let open = connection.begin_request();
+            list.recognise(connection, None, &request).ok().map(|_| open)
+        };
+        let connect = |number| {
+            let connection = Connection::new(number, Ipv4Addr::LOCALHOST.into());
+            list.add_newcomer(connection.clone());
+            call(&connection)
+        };
+        let mut open = Vec::from_iter((0..).map_while(connect));
+        assert_eq!(open.len(), 20);
+        let [reused, left] = [3, 7].map(|at| open.remove(at).connection.clone());
+        assert!(call(&reused).is_some());
+        open.extend(connect(100));
+        assert_eq!((call(&reused).is_some(), call(&left).is_some()), (true, false));
+        let holding = list.state.lock().clients[&Credential::None].connections.clone();
+        assert_eq!((holding.lock().count(), holding.lock().dispensable()), (20, Some(3)));
     }
 
     #[tokio::test]

@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::budget::{Budget, Charge};
 use crate::error::Denial;
+use crate::holding::Holding;
 use crate::messages::{Messages, NO_ROOM};
 
 /// The size of each of a client's budgets: for unread input, for messages, and for answers.
@@ -66,6 +67,7 @@ pub struct Entry<R> {
 
 pub(crate) struct Client<R> {
     name: Mutex<Arc<str>>,
+    pub connections: Arc<Mutex<Holding>>,
     pub requests: Arc<Budget>,
     reserved_requests: Arc<Budget>,
     pub input: Arc<Budget>,
@@ -80,6 +82,7 @@ impl<R: Role> Client<R> {
         let shares = if entry.credential == Credential::None { OPEN_SHARES } else { 1 };
         Arc::new(Self {
             name: Mutex::new(entry.name.into()),
+            connections: Arc::default(),
             requests: Budget::new(entry.requests),
             reserved_requests: Budget::new(shares * RESERVED_REQUESTS),
             input: Budget::new(shares * BYTES),

@@ -12,10 +12,14 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use crate::budget::Budget;
+use crate::holding::Holding;
 use crate::input::Input;
 
 /// How long a client may leave an answer untaken, or an upload stalled.
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+/// A connection that has carried several requests counts as used for this long after each. Its next
+/// request may be on its way, and its caller would only connect again.
+const STILL_USED: Duration = Duration::from_secs(1);
 /// Pieces of answers that may wait for the socket, besides one for each answer.
 const SHARED_PIECES: usize = 16;
 /// Open requests that no client is charged for, and the bytes of their answers.
@@ -40,6 +44,16 @@ struct Activity {
     requests: HashMap<u64, Progress>,
     next_id: u64,
     last_used: Instant,
+    /// That of the client against whose share it counts.
+    holding: Option<Arc<Mutex<Holding>>>,
+}
+
+impl Activity {
+    /// `None` while it has a request open.
+    fn unused_from(&self) -> Option<Instant> {
+        let grace = if self.next_id > 1 { STILL_USED } else { Duration::ZERO };
+        self.requests.is_empty().then(|| self.last_used + grace)
+    }
 }
 
 /// How many pieces of an answer wait to be written, and since when none has been.
@@ -50,7 +64,12 @@ struct Progress {
 
 impl Connection {
     pub fn new(number: u64, source: IpAddr) -> Arc<Self> {
-        let activity = Activity { requests: HashMap::new(), next_id: 0, last_used: Instant::now() };
+        let activity = Activity {
+            requests: HashMap::new(),
+            next_id: 0,
+            last_used: Instant::now(),
+            holding: None,
+        };
         Arc::new(Self {
             number,
             source,
@@ -67,18 +86,40 @@ impl Connection {
         self.closed.notify_one();
     }
 
-    /// Whether it has a request open, and when one last began or ended.
-    pub fn usage(&self) -> (bool, Instant) {
-        let activity = self.activity.lock();
-        (!activity.requests.is_empty(), activity.last_used)
+    /// Counts it against the client that has this `holding`, or against none.
+    pub fn move_to(&self, holding: Option<Arc<Mutex<Holding>>>) {
+        let mut activity = self.activity.lock();
+        if let Some(former) = std::mem::replace(&mut activity.holding, holding) {
+            let mut former = former.lock();
+            former.set_idle(self.number, activity.unused_from(), None);
+            former.remove(self.number);
+        }
+        if let Some(holding) = &activity.holding {
+            let mut holding = holding.lock();
+            holding.add(self.number);
+            holding.set_idle(self.number, None, activity.unused_from());
+        }
     }
 
     pub fn begin_request(self: &Arc<Self>) -> OpenRequest {
-        let (now, mut activity) = (Instant::now(), self.activity.lock());
-        let id = activity.next_id;
-        (activity.next_id, activity.last_used) = (id + 1, now);
-        activity.requests.insert(id, Progress { pieces: 0, since: now });
+        let id = self.change_requests(|activity| {
+            let id = activity.next_id;
+            activity.next_id += 1;
+            activity.requests.insert(id, Progress { pieces: 0, since: Instant::now() });
+            id
+        });
         OpenRequest { connection: self.clone(), id }
+    }
+
+    fn change_requests<T>(&self, change: impl FnOnce(&mut Activity) -> T) -> T {
+        let mut activity = self.activity.lock();
+        let (before, result) = (activity.unused_from(), change(&mut activity));
+        activity.last_used = Instant::now();
+        let after = activity.unused_from();
+        if let Some(holding) = activity.holding.as_ref().filter(|_| before != after) {
+            holding.lock().set_idle(self.number, before, after);
+        }
+        result
     }
 
     /// Completes once [`Self::close`] has been called.
@@ -124,8 +165,6 @@ impl OpenRequest {
 
 impl Drop for OpenRequest {
     fn drop(&mut self) {
-        let mut activity = self.connection.activity.lock();
-        activity.requests.remove(&self.id);
-        activity.last_used = Instant::now();
+        self.connection.change_requests(|it| it.requests.remove(&self.id));
     }
 }

@@ -31,6 +31,7 @@ mod error;
 mod exchange;
 mod frames;
 pub mod grpc;
+mod holding;
 mod input;
 mod messages;
 mod metrics;

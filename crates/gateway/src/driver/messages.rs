@@ -10,6 +10,7 @@ use tokio::sync::oneshot;
 use super::sequence::Sequence;
 use crate::Refusal;
 use crate::folder::{Record, Usage};
+use crate::queue::Application;
 use crate::request::repeats;
 
 /// A gateway is not ready once it has been reading another's batches for this long without catching up.
@@ -24,7 +25,7 @@ pub fn wall_clock() -> Timestamp {
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
-    Offer(Arc<Vec<Request>>, Option<Sequence>, Slot, Reply<Offered>),
+    Offer(Application, Arc<Vec<Request>>, Option<Sequence>, Slot, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
     /// Asks for the chain to be read.

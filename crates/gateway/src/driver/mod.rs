@@ -25,6 +25,7 @@ pub use self::messages::{Condition, Fit, Known, Offered, Settled, State};
 pub use self::sequence::Sequence;
 use self::session::Session;
 pub use self::session::Setup;
+use crate::queue::Application;
 use crate::{Error, Refusal};
 
 /// Requests that can wait for the thread.
@@ -60,11 +61,12 @@ impl Handle {
     /// When they came, the history was whole and had been `read_until` that slot.
     pub async fn offer(
         &self,
+        application: Application,
         requests: Arc<Vec<Request>>,
         sequence: Option<Sequence>,
         read_until: Slot,
     ) -> Result<Offered, Refusal> {
-        self.call(|reply| Message::Offer(requests, sequence, read_until, reply)).await
+        self.call(|reply| Message::Offer(application, requests, sequence, read_until, reply)).await
     }
 
     /// What is known of `key`. If that is pending, it is durable.

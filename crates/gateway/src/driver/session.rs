@@ -23,6 +23,7 @@ use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
 use crate::folder::{Folder, Owner};
 use crate::metrics::Metrics;
+use crate::queue::{Application, Load, Queue, Room};
 use crate::{Error, Refusal};
 
 /// How often it does what no event asks for.
@@ -50,6 +51,7 @@ pub struct Session {
     import: Option<Import>,
     denial: watch::Receiver<Option<Refusal>>,
     calls: Calls,
+    queue: Queue,
     waiting: Waiting,
     rounds: Rounds,
     merge: Option<MergeThread>,
@@ -105,6 +107,7 @@ impl Session {
             resizes: config.cluster.sizes().changes(),
             parties: config.cluster.rules().parties.changed_in(),
             fails_over: config.validators.len() > 1,
+            queue: Queue::new(config.deadline),
             payer: Payer::new(now, config, history, backlog),
             folder,
             import: import.clone(),
@@ -238,8 +241,8 @@ impl Session {
         let release: Release = match message {
             // Its application has given up, perhaps long ago, while the disk hung.
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
-            Message::Offer(requests, sequence, read_until, reply) => {
-                let offered = self.offer(&requests, sequence, read_until)?;
+            Message::Offer(application, requests, sequence, read_until, reply) => {
+                let offered = self.offer(application, &requests, sequence, read_until)?;
                 if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
                     // No application hears of this, and its stream can prepare the next requests meanwhile.
                     drop(reply.send(offered));
@@ -272,12 +275,21 @@ impl Session {
 
     fn offer(
         &mut self,
+        application: Application,
         requests: &[Request],
         sequence: Option<Sequence>,
         read_until: Slot,
     ) -> Result<Result<Offered, Refusal>, Error> {
         let (now, state) = (self.now(), self.state());
-        let obstacle = state.obstacle().or(state.is_busy().then_some(Refusal::Busy));
+        let load = self.load();
+        let (most, wait) = match self.queue.room(application, &load) {
+            Room::ForAll => (usize::MAX, None),
+            // A refusal would end a list, so that waits instead.
+            Room::For(1..) if sequence.is_some() => (usize::MAX, None),
+            Room::For(keys) if sequence.is_none() => (keys, None),
+            Room::For(_) | Room::Later => (0, Some(Refusal::Busy)),
+        };
+        let obstacle = state.obstacle().or(wait);
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
         let (mut answers, mut waiters, mut taken, mut contested) =
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
@@ -308,6 +320,7 @@ impl Session {
                     {
                         Some(Err(Refusal::NoDeadlines))
                     }
+                    (Ok(None), None) if taken >= most => Some(Err(Refusal::Overloaded)),
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
                     (found, _) => found.transpose(),
                 };
@@ -343,7 +356,21 @@ impl Session {
             waiters.push(Waiter { place, number, pending: pending.clone(), fit });
             answers.push(Ok(Known::Pending));
         }
+        let pending = self.payer.pending();
+        let bytes = (pending.bytes() as u64).saturating_sub(load.pending_bytes);
+        self.queue.add(application, load.unsigned.end..pending.next_number(), bytes);
         Ok(Ok(Offered { answers, taken, contested, settled: self.waiting.add(waiters, sequence) }))
+    }
+
+    fn load(&self) -> Load {
+        let (now, pending, first) = (self.now(), self.payer.pending(), self.payer.first_unsigned());
+        Load {
+            first_pending: pending.first_number(),
+            unsigned: first..pending.next_number(),
+            wait: now.saturating_sub(pending.taken_at(first).unwrap_or(now)),
+            pending_bytes: pending.bytes() as u64,
+            pending_limit: self.pending_limit.min(self.folder.pending_limit()),
+        }
     }
 
     /// Returns the key's former number and its new one.
@@ -401,6 +428,7 @@ impl Session {
             }
         }
         self.waiting.renumber(&postponed);
+        self.queue.observe(now, &self.load());
         self.folder.commit(running, self.payer.pending())?;
         if std::mem::take(&mut self.has_shown_pending) {
             self.folder.sync_pending();

@@ -10,8 +10,9 @@ use serde::Deserialize;
 use tidelog_core::{Digest, FileError, read_text, read_toml};
 use tidelog_listener::{Access, Credential, Credentials, Entry, Tls};
 
+use super::role::Rights;
 use crate::Error;
-use crate::rights::{Right, Rights};
+use crate::rights::Right;
 
 /// An application's open requests and streams. One that pays over HTTP/1 has a connection for each.
 const REQUESTS: usize = 4096;

@@ -79,7 +79,12 @@ async fn submit(
     require(&permit, Right::Pay)?;
     check_cluster(&shared, &call)?;
     let place = permit.role().streams.try_charge(1).ok_or(Refusal::Busy)?;
-    Ok(respond(intake::respond_to(call.into_body(), shared.payments()?.clone(), place, sequence)))
+    Ok(respond(intake::respond_to(
+        call.into_body(),
+        shared.payments_of(&permit)?.clone(),
+        place,
+        sequence,
+    )))
 }
 
 fn check_cluster(shared: &Shared, call: &Request) -> Result<(), Refusal> {
@@ -101,7 +106,7 @@ async fn get_transaction(
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
-    transaction(&permit, &shared.payments()?.status(&key).await?)
+    transaction(&permit, &shared.payments_of(&permit)?.status(&key).await?)
 }
 
 async fn cancel_transaction(
@@ -112,7 +117,7 @@ async fn cancel_transaction(
     require(&permit, Right::Pay)?;
     check_cluster(&shared, &call)?;
     let api::TransactionRequest { key } = only_message(permit.messages(call.into_body())).await?;
-    transaction(&permit, &shared.payments()?.cancel(&key).await?)
+    transaction(&permit, &shared.payments_of(&permit)?.cancel(&key).await?)
 }
 
 fn transaction(permit: &Permit, status: &Status) -> Result<Response, Failed> {

@@ -135,7 +135,7 @@ async fn submit(
         return Err(refusal);
     }
     let (data, room) = receive(body, &permit.role().bodies).await?;
-    let payments = shared.payments()?;
+    let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let topics = Parameters::new(query, &["topic"])?.all("topic");
     let draft = payments.draft(&key, &topics, &data, not_after(&headers)?)?;
@@ -213,7 +213,7 @@ async fn transaction(
     method: &Method,
     key: &str,
 ) -> Result<Response, Refusal> {
-    let payments = shared.payments()?;
+    let payments = shared.payments_of(permit)?;
     let status = match *method {
         Method::DELETE => timeout(TIMEOUT, payments.cancel(key)).await,
         _ => timeout(TIMEOUT, payments.status(key)).await,

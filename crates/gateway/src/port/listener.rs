@@ -17,7 +17,8 @@ use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 
 use super::access::Listen;
-use crate::rights::{Right, Rights};
+use super::role::Rights;
+use crate::rights::Right;
 use crate::{Error, Refusal};
 
 /// A new connection can be pushed out by others until its first request is read, so with fewer a flood

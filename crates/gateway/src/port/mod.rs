@@ -6,6 +6,7 @@ mod health;
 mod http;
 mod intake;
 mod listener;
+mod role;
 mod room;
 mod shared;
 

@@ -12,6 +12,7 @@ use tidelog_client::{Client, Error, Right};
 use tidelog_core::{Digest, ValidatorId};
 use tokio::time::{sleep, timeout};
 
+use super::listener::Permit;
 use crate::Refusal;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
@@ -52,6 +53,12 @@ impl Shared {
 
     pub fn payments(&self) -> Result<&Payments, Refusal> {
         self.payments.as_ref().ok_or(Refusal::OnlyReads)
+    }
+
+    /// Those of the application that has this `permit`.
+    pub fn payments_of<'a>(&self, permit: &'a Permit) -> Result<&'a Payments, Refusal> {
+        let all = self.payments()?;
+        Ok(permit.role().payments.get_or_init(|| all.for_another_application()))
     }
 
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.

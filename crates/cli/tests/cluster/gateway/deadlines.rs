@@ -1,6 +1,7 @@
 //! `--deadline`: each payment gets a final yes or no.
 
 use tidelog_gateway::api::State;
+use tokio::task::JoinSet;
 
 use super::grpc::{payment, states};
 use super::harness::*;
@@ -48,6 +49,36 @@ async fn a_start_with_a_deadline_cancels_what_was_pending_but_not_what_was_paid_
     assert_eq!(position(&app.state("paid elsewhere").await), paid);
     assert_eq!(app.state("unpaid").await["state"], "cancelled");
     app.pay("in time", "", "10").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_would_only_be_cancelled_are_refused_unused_and_leave_others_their_share() {
+    let mut cluster = Cluster::running(4);
+    let list = ["flood", "modest"].map(|name| application(name, &["pay"]));
+    std::fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, app) = start(&cluster, &["--applications", "list.toml", "--deadline", "100ms"]);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    // No key can be signed without a takeover, so the queue only grows. Each round gives it time to age.
+    let keys = Vec::from_iter((0..1000).map(|it| format!("flood-{it}")));
+    let mut flood = JoinSet::new();
+    for key in &keys {
+        let request = app.post(key, "", "10").bearer_auth("flood");
+        let key = key.clone();
+        flood.spawn(async move { (key, send(request).await) });
+        tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+    }
+    let (refused, (status, why)) = flood.join_next().await.unwrap().unwrap();
+    assert!(status == 429 && why.to_string().contains("--deadline"), "{status} {why}");
+
+    let ask = |key: &str| app.get(&format!("/v1/transactions/{key}")).bearer_auth("modest");
+    let modest = tokio::spawn(send(app.post("modest", "", "10").bearer_auth("modest")));
+    while send(ask("modest")).await.0 != 200 {
+        assert!(!modest.is_finished(), "{:?}", modest.await);
+    }
+    cluster.start_all();
+    assert_eq!(insist(ask(&refused)).await.0, 404);
 }
 
 #[test]
