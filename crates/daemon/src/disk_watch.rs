@@ -123,6 +123,10 @@ impl Disk for WatchedDisk {
         self.watch.during(|| self.disk.sync(path))
     }
 
+    fn sync_together(&self, paths: &[&str]) -> io::Result<()> {
+        self.watch.during(|| self.disk.sync_together(paths))
+    }
+
     fn drop_cache(&self, path: &str) -> io::Result<()> {
         self.watch.during(|| self.disk.drop_cache(path))
     }

@@ -54,7 +54,7 @@ pub struct Session {
     queue: Queue,
     waiting: Waiting,
     rounds: Rounds,
-    merge: Option<MergeThread>,
+    merges: Vec<MergeThread>,
     client: Client,
     home: ValidatorId,
     key: (Account, KeyNumber),
@@ -115,7 +115,7 @@ impl Session {
             calls: Calls::new(chains.clone(), runtime.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
-            merge: None,
+            merges: Vec::new(),
             client: client.clone(),
             home,
             metrics: metrics.clone(),
@@ -413,7 +413,7 @@ impl Session {
                     tracing::info!(
                         "the folder may lack keys that must be remembered, so it is filled again"
                     );
-                    self.merge = None;
+                    self.merges.clear();
                     self.folder.discard()?;
                 }
                 Output::Begin(tip) => self.folder.begin(running, tip)?,
@@ -477,13 +477,12 @@ impl Session {
         self.follow_charters();
         self.waiting.prune();
         self.folder.sync_pending();
-        if let Some(merged) = self.merge.take_if(|it| it.is_finished()).and_then(MergeThread::join)
-        {
-            self.folder.finish_merge(merged)?;
+        for thread in self.merges.extract_if(.., |it| it.is_finished()) {
+            self.folder.finish_merge(thread.join().ok_or(Error::Stopped)?)?;
         }
         self.make_room(now)?;
-        if let (None, Some(merge)) = (&self.merge, self.folder.plan_merge()) {
-            self.merge = Some(MergeThread::start(merge)?);
+        while let Some(merge) = self.folder.plan_merge() {
+            self.merges.push(MergeThread::start(merge)?);
         }
         if !self.is_struck_off
             && self.client.cluster().payers().key(self.key.0, self.key.1).is_none()

@@ -193,6 +193,12 @@ impl Appender {
         Ok(Self { files: files.clone(), path, size, synced: size, is_named: false })
     }
 
+    /// Queues the making of an empty file.
+    pub fn create(files: &Files, path: String) -> Self {
+        files.later(&path, |disk, path| disk.truncate(path, 0).and_then(|()| disk.sync(path)));
+        Self { files: files.clone(), path, size: 0, synced: 0, is_named: false }
+    }
+
     pub fn size(&self) -> u64 {
         self.size
     }
@@ -206,16 +212,28 @@ impl Appender {
     }
 
     pub fn sync(&mut self) {
-        let synced = std::mem::replace(&mut self.synced, self.size);
-        if synced < self.size {
+        Self::sync_together([self]);
+    }
+
+    /// Queues the syncs of some files of one disk, which run side by side.
+    pub fn sync_together<const N: usize>(mut appenders: [&mut Self; N]) {
+        let files = appenders[0].files.clone();
+        let grown = appenders.iter_mut().filter(|it| it.synced < it.size);
+        let grown = grown.map(|it| (it.path.clone(), std::mem::replace(&mut it.synced, it.size)));
+        let grown = Vec::from_iter(grown);
+        if let Some((first, _)) = grown.first().cloned() {
             // After a failed sync the bytes can still be read, and yet never reach the disk.
-            self.files.later(&self.path, move |disk, path| {
-                disk.sync(path).inspect_err(|_| drop(disk.truncate(path, synced)))
+            files.later(&first, move |disk, _| {
+                let paths = Vec::from_iter(grown.iter().map(|(path, _)| &path[..]));
+                disk.sync_together(&paths).inspect_err(|_| {
+                    grown.iter().for_each(|(path, synced)| drop(disk.truncate(path, *synced)));
+                })
             });
         }
-        if !std::mem::replace(&mut self.is_named, true) {
-            let folder = self.path.rsplit_once('/').map_or("", |(folder, _)| folder);
-            self.files.later(folder, |disk, folder| if_present(disk.sync_folder(folder)));
+        for appender in appenders.into_iter().filter(|it| !it.is_named) {
+            appender.is_named = true;
+            let folder = appender.path.rsplit_once('/').map_or("", |(folder, _)| folder);
+            files.later(folder, |disk, folder| if_present(disk.sync_folder(folder)));
         }
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Tip};
-use tidelog_core::{Ack, Beat, Block, OrderProof, Position, Slot};
+use tidelog_core::{Ack, Beat, Block, OrderProof, PayerHeader, Position, Slot};
 
 use super::ages::{Ages, Date, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
@@ -23,7 +23,7 @@ use super::former_ages;
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
 use super::label::{self, Label, Owner};
-use super::run::{Entry, Record, Run, Span};
+use super::run::{Entry, Head, Record, Span};
 use crate::Error;
 
 const LINKS: &str = "links";
@@ -79,11 +79,16 @@ pub struct History {
 impl History {
     /// Opens the history, if the folder has one. Otherwise it deletes what there is. It is told no time before
     /// `now`. Runs that must be made again are merged up to `run_bytes`.
+    ///
+    /// A link and its batch are synced side by side, so a power cut can leave the link alone. Nobody
+    /// has been told of it then, and the journal has its batch as `unsettled`. It is cut off, so that
+    /// the batch is stored after all.
     pub fn open(
         files: &Files,
         owner: Owner,
         now: Duration,
         run_bytes: u64,
+        unsettled: &[PayerHeader],
     ) -> Result<Option<Self>, Error> {
         // A segment is begun only once the one before it is synced.
         if let Some(&newest) = files.numbers(LINKS)?.last() {
@@ -104,7 +109,7 @@ impl History {
         if segments.front().is_none_or(|it| it.opening.tip.hash != hash) {
             return Self::delete(files, owner).map(|()| None);
         }
-        let (index, end, block) = fill_index(files, &mut segments, run_bytes)?;
+        let (index, end, block) = fill_index(files, &mut segments, run_bytes, unsettled)?;
         remove_others(files, &segments)?;
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len());
@@ -181,7 +186,7 @@ impl History {
     pub fn begin(files: &Files, owner: Owner, now: Duration, tip: Tip) -> Result<Self, Error> {
         // This time names the first segment, so it differs from that of every other history.
         let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
-        let (segment, links, batches) = Segment::create(files, 0, end)?;
+        let (segment, links, batches) = Segment::create(files, 0, end);
         let (segments, index) = ([segment].into(), Index::new(files, 0));
         let has_expired = Reach::beginning_at(tip.next_slot).preceding == Preceding::Expired;
         let mut ages = Ages::new(millis(now), has_expired);
@@ -308,8 +313,7 @@ impl History {
     }
 
     pub fn sync(&mut self) {
-        self.batches.sync();
-        self.links.sync();
+        Appender::sync_together([&mut self.links, &mut self.batches]);
     }
 
     /// Begins another segment if the open one has `segment_bytes`, and says whether it has.
@@ -325,10 +329,9 @@ impl History {
 
     fn roll(&mut self) -> Result<(), Error> {
         self.sync();
-        self.files.flush()?;
         let open = self.segments.back().expect("one is open");
         self.index.close_segment(open.span(self.end))?;
-        let (segment, links, batches) = Segment::create(&self.files, open.number + 1, self.end)?;
+        let (segment, links, batches) = Segment::create(&self.files, open.number + 1, self.end);
         (self.links, self.batches) = (links, batches);
         self.segments.push_back(segment);
         self.ages.push(self.end.answered_by, self.date);
@@ -343,34 +346,29 @@ impl History {
 
     /// Deletes the batches of the oldest closed segment that still has them. With a `horizon`, it
     /// does so only if that segment's keys have expired.
-    pub fn drop_batches(
-        &mut self,
-        now: Duration,
-        horizon: Option<&Horizon>,
-    ) -> Result<bool, Error> {
+    pub fn drop_batches(&mut self, now: Duration, horizon: Option<&Horizon>) -> bool {
         let at = self.segments.iter().position(|it| it.batch_bytes > 0);
         let may_go = |at: &usize| {
             at + 1 < self.segments.len()
                 && horizon.is_none_or(|it| self.may_begin_at(at + 1, now, it))
         };
-        let Some(at) = at.filter(may_go) else { return Ok(false) };
-        self.files.remove(&numbered(BATCHES, self.segments[at].number))?;
+        let Some(at) = at.filter(may_go) else { return false };
+        self.files.remove_later(&numbered(BATCHES, self.segments[at].number));
         self.segments[at].batch_bytes = 0;
-        Ok(true)
+        true
     }
 
     /// Forgets the keys of the oldest segment, unless it is open.
-    pub fn forget_oldest(&mut self, now: Duration) -> Result<(), Error> {
-        let Some(&Segment { number, .. }) = self.segments.get(1) else { return Ok(()) };
+    pub fn forget_oldest(&mut self, now: Duration) {
+        let Some(&Segment { number, .. }) = self.segments.get(1) else { return };
         self.segments.pop_front();
         self.ages.pop_oldest();
         self.ages.clock = self.time(now);
         self.write_label();
-        self.files.flush()?;
-        self.index.forget_before(number)?;
-        [LINKS, BATCHES, ACKS]
-            .iter()
-            .try_for_each(|it| self.files.remove(&numbered(it, number - 1)))
+        self.index.forget_before(number);
+        for folder in [LINKS, BATCHES, ACKS] {
+            self.files.remove_later(&numbered(folder, number - 1));
+        }
     }
 }
 
@@ -422,6 +420,7 @@ fn fill_index(
     files: &Files,
     segments: &mut VecDeque<Segment>,
     run_bytes: u64,
+    unsettled: &[PayerHeader],
 ) -> Result<(Index, End, Option<Block>), Error> {
     let first = segments[0].number;
     let hash =
@@ -433,7 +432,7 @@ fn fill_index(
     let (mut runs, mut index, mut at) = (Index::survey(files, fits)?, Index::new(files, first), 0);
     let (end, block) = loop {
         let number = segments[at].number;
-        let starts_here = |run: &mut Run| run.span.segments.start.max(first) == number;
+        let starts_here = |run: &mut Head| run.span.segments.start.max(first) == number;
         let mut candidates = Vec::from_iter(runs.extract_if(.., starts_here));
         candidates.sort_by_key(|run| run.span.segments.end);
         if let Some(widest) = candidates.pop() {
@@ -443,22 +442,23 @@ fn fill_index(
                 runs.extract_if(.., |it| it.span.segments.start < widest.span.segments.end),
             );
             candidates.iter().try_for_each(|run| files.remove(&run.path()))?;
-            index.adopt(widest);
+            index.adopt(widest)?;
             continue;
         }
-        let (end, block) = segments[at].replay(files, &mut index)?;
+        let unsettled = if at + 1 == segments.len() { unsettled } else { &[] };
+        let (end, block) = segments[at].replay(files, &mut index, unsettled)?;
         if segments.get(at + 1).is_none_or(|next| next.opening.tip.hash != end.tip.hash) {
             break (end, block);
         }
         index.close_segment(segments[at].span(end))?;
-        if let Some(merge) = index.plan_merge(run_bytes) {
+        while let Some(merge) = index.plan_merge(run_bytes) {
             index.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }
         at += 1;
     };
     segments.truncate(at + 1);
     runs.iter().try_for_each(|run| files.remove(&run.path()))?;
-    index.load_filters().map(|()| (index, end, block))
+    Ok((index, end, block))
 }
 
 fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Error> {
@@ -511,22 +511,22 @@ impl Segment {
         Ok(Some(Self { number, opening, link_bytes, batch_bytes }))
     }
 
-    fn create(
-        files: &Files,
-        number: u32,
-        opening: End,
-    ) -> Result<(Self, Appender, Appender), Error> {
-        let batches = Appender::open(files, numbered(BATCHES, number), 0)?;
-        let mut links = Appender::open(files, numbered(LINKS, number), 0)?;
+    fn create(files: &Files, number: u32, opening: End) -> (Self, Appender, Appender) {
+        let batches = Appender::create(files, numbered(BATCHES, number));
+        let mut links = Appender::create(files, numbered(LINKS, number));
         links.push(&opening);
         links.sync();
-        files.flush()?;
-        Ok((Self { number, opening, link_bytes: links.size(), batch_bytes: 0 }, links, batches))
+        (Self { number, opening, link_bytes: links.size(), batch_bytes: 0 }, links, batches)
     }
 
     /// Adds its keys to `index`, up to the first link that is damaged or does not follow. It then ends there.
     /// It also returns the block of its last link.
-    fn replay(&mut self, files: &Files, index: &mut Index) -> Result<(End, Option<Block>), Error> {
+    fn replay(
+        &mut self,
+        files: &Files,
+        index: &mut Index,
+        unsettled: &[PayerHeader],
+    ) -> Result<(End, Option<Block>), Error> {
         let path = numbered(LINKS, self.number);
         let (mut scan, mut end, mut block) = (files.scan(&path)?, self.opening, None);
         scan.next::<End>();
@@ -534,6 +534,14 @@ impl Segment {
             self.link_bytes = scan.offset();
             let follows = |link: &StoredLink| link.proof.before == Some(end.tip.hash);
             let Some(link) = scan.next().flatten().filter(follows) else { return Ok((end, block)) };
+            if link.proof.header.payer().is_some_and(|it| unsettled.contains(&it))
+                && !link.keys.is_empty()
+                && files
+                    .record::<Bytes>(&numbered(BATCHES, self.number), link.batch_offset)?
+                    .is_none()
+            {
+                return Ok((end, block));
+            }
             link.add_to(index, self.number, self.link_bytes);
             (end, block) = (link.end, Some(link.proof.block));
             end.tip.height = link.proof.header.payer().and_then(|it| Some(it.part.context?.height));

@@ -1,75 +1,136 @@
-//! `keys/`: what has become of each key, so that memory does not grow with their number.
+//! `keys/`: what has become of each key.
 //!
-//! The open segment's keys are in memory, and each closed segment adds a [run](super::run). Runs of like
-//! size are merged, on any thread. The index is derived from the history, so a run that is missing or
-//! damaged is made again when the folder is opened.
+//! The open segment's keys are in a table in memory. That of a closed segment becomes a
+//! [run](super::run), and runs of like size are merged, so that there are about twenty however large
+//! the folder is. Each has its filter in memory. All writing and deleting is a [`Merge`], for any
+//! thread. The index is derived from the history, so a run that is missing or damaged is made again
+//! when the folder is opened.
 
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use ahash::HashMap;
+use indexmap::IndexMap;
 use itertools::Itertools;
 use tidelog_chain::KeyHash;
 
 use super::frames::Files;
-use super::run::{Entry, FOLDER, Record, Run, Span};
+use super::run::{Entry, FOLDER, Head, Record, Run, Span};
 use crate::Error;
 
-/// The newest runs' filters are kept in this much memory, which is enough for 64 million keys.
-const FILTER_BYTES: u64 = 128_000_000;
 /// How many runs of like size make one.
 const FAN_IN: usize = 4;
+/// The merges of runs that may be under way, so that small ones need not wait for a large one.
+const MOST_MERGES: usize = 3;
+/// The closed segments whose keys may be in memory. The next one's run is written at once.
+const MOST_TABLES: usize = 2;
+/// This keeps the numbers of a run's entries within 32 bits.
+const MOST_RUN_BYTES: u64 = 100_000_000_000;
+
+type Table = IndexMap<KeyHash, Record, ahash::RandomState>;
 
 pub struct Index {
     files: Files,
-    /// Oldest first, each with its filter if that is in memory.
-    runs: Vec<(Run, Option<Vec<u8>>)>,
-    open: HashMap<KeyHash, Record>,
+    /// Oldest first.
+    parts: Vec<Part>,
+    open: Table,
     /// The keys of earlier segments are forgotten.
     floor: u32,
+    /// The segments of each merge that is under way, with the room that it needs beyond [`Self::bytes`].
+    under_way: Vec<(Range<u32>, u64)>,
+    /// To free their files and their memory can take seconds.
+    obsolete: Vec<Part>,
+    /// What those take on the disk, with the ones that are being deleted.
+    obsolete_bytes: u64,
 }
 
-/// Work that makes one run of several. The folder can be used while it is done.
+/// The keys of some closed segments.
+#[derive(Clone)]
+enum Part {
+    Table(Span, Arc<Table>),
+    Run(Arc<Run>),
+}
+
+/// Work that makes one run of several or of a table, and deletes obsolete ones. The folder can be
+/// used while it is done.
 pub struct Merge {
     files: Files,
-    inputs: Vec<Run>,
+    inputs: Vec<Part>,
+    obsolete: Vec<Part>,
     floor: u32,
 }
 
 /// What a [`Merge`] has come to.
 pub struct Merged {
-    inputs: Vec<Run>,
-    span: Span,
-    output: Result<Run, Error>,
+    deleted_bytes: Result<u64, Error>,
+    output: Option<(Range<u32>, Result<Run, Error>)>,
+}
+
+impl Part {
+    fn span(&self) -> &Span {
+        match self {
+            Self::Table(span, _) => span,
+            Self::Run(run) => &run.head.span,
+        }
+    }
+
+    fn entries(&self) -> u64 {
+        match self {
+            Self::Table(_, table) => table.len() as u64,
+            Self::Run(run) => run.head.entries,
+        }
+    }
+
+    fn run(&self) -> Option<&Run> {
+        match self {
+            Self::Table(..) => None,
+            Self::Run(run) => Some(run),
+        }
+    }
+
+    /// What it takes on the disk now.
+    fn file_bytes(&self) -> u64 {
+        self.run().map_or(0, |it| it.head.bytes())
+    }
 }
 
 impl Index {
     pub fn new(files: &Files, floor: u32) -> Self {
-        Self { files: files.clone(), runs: Vec::new(), open: HashMap::default(), floor }
+        let (parts, open, under_way, obsolete, obsolete_bytes) = Default::default();
+        Self { files: files.clone(), parts, open, floor, under_way, obsolete, obsolete_bytes }
     }
 
     /// The runs on the disk that `fit` the history. The others are deleted.
-    pub fn survey(files: &Files, fit: impl Fn(&Span) -> bool) -> Result<Vec<Run>, Error> {
+    pub fn survey(files: &Files, fit: impl Fn(&Span) -> bool) -> Result<Vec<Head>, Error> {
         let mut runs = Vec::new();
-        for segments in files.list(FOLDER)?.iter().filter_map(|name| Run::parse_name(name)) {
-            match Run::open(files, &segments)?.filter(|run| fit(&run.span)) {
+        for segments in files.list(FOLDER)?.iter().filter_map(|name| Head::parse_name(name)) {
+            match Head::read(files, &segments)?.filter(|run| fit(&run.span)) {
                 Some(run) => runs.push(run),
-                None => files.remove(&Run::path_of(&segments))?,
+                None => files.remove(&Head::path_of(&segments))?,
             }
         }
         files.sync_folder(FOLDER).map(|()| runs)
     }
 
-    /// Adds the run that follows those that it has.
-    pub fn adopt(&mut self, run: Run) {
-        self.runs.push((run, None));
+    /// Adds the run that follows those that it has, and reads its filter.
+    pub fn adopt(&mut self, head: Head) -> Result<(), Error> {
+        let run = self.discard_if_damaged(Run::open(&self.files, head))?;
+        self.parts.push(Part::Run(run.into()));
+        Ok(())
     }
 
     /// A thief can repeat a key. The first record holds, so that no answer changes.
     pub fn get(&self, key: KeyHash) -> Result<Option<Record>, Error> {
-        for (run, filter) in &self.runs {
-            let found = run.get(&self.files, filter.as_deref(), key, self.floor);
-            if let Some(record) = self.discard_if_damaged(found)? {
-                return Ok(Some(record));
+        for part in &self.parts {
+            let found = match part {
+                Part::Table(_, table) => table.get(&key).copied(),
+                Part::Run(run) if run.may_have(key) => {
+                    self.discard_if_damaged(run.get(&self.files, key, self.floor))?
+                }
+                Part::Run(_) => continue,
+            };
+            if found.is_some() {
+                return Ok(found);
             }
         }
         Ok(self.open.get(&key).copied())
@@ -84,63 +145,96 @@ impl Index {
         self.open.len()
     }
 
+    /// What its runs take, with those that its tables will become.
     pub fn bytes(&self) -> u64 {
-        self.runs.iter().map(|(run, _)| run.bytes()).sum()
+        let bytes = |part: &Part| match part {
+            Part::Table(..) => Head::bytes_for(part.entries(), part.entries()),
+            Part::Run(_) => part.file_bytes(),
+        };
+        self.parts.iter().map(bytes).sum()
     }
 
-    /// Makes a run of the open segment's keys.
+    /// What the runs take that are about to be deleted.
+    pub fn obsolete_bytes(&self) -> u64 {
+        self.obsolete_bytes
+    }
+
     pub fn close_segment(&mut self, span: Span) -> Result<(), Error> {
-        let entries = self.open.drain().sorted_unstable_by_key(|(key, _)| *key);
-        let run = Run::write(&self.files, span, entries.len() as u64, entries.map(Ok))?;
-        self.adopt(run);
-        self.load_filters()
-    }
-
-    pub fn load_filters(&mut self) -> Result<(), Error> {
-        let mut bytes = 0;
-        for at in (0..self.runs.len()).rev() {
-            let (run, filter) = &self.runs[at];
-            bytes += run.filter_bytes();
-            if bytes > FILTER_BYTES {
-                self.runs[at].1 = None;
-            } else if filter.is_none() {
-                self.runs[at].1 = Some(self.discard_if_damaged(run.read_filter(&self.files))?);
-            }
+        let next = Table::with_capacity_and_hasher(self.open.len(), Default::default());
+        let mut part = Part::Table(span.clone(), std::mem::replace(&mut self.open, next).into());
+        if self.parts.iter().filter(|it| it.run().is_none()).count() >= MOST_TABLES {
+            let run = write(&self.files, span, &[part], self.floor, &AtomicBool::new(false))?;
+            part = Part::Run(run.into());
         }
+        self.parts.push(part);
         Ok(())
     }
 
-    pub fn forget_before(&mut self, segment: u32) -> Result<(), Error> {
+    pub fn forget_before(&mut self, segment: u32) {
         self.floor = segment;
-        let mut forgotten = self.runs.extract_if(.., |(run, _)| run.span.segments.end <= segment);
-        forgotten.try_for_each(|(run, _)| self.files.remove(&run.path()))
+        let forgotten = self.parts.partition_point(|it| it.span().segments.end <= segment);
+        Vec::from_iter(self.parts.drain(..forgotten)).into_iter().for_each(|it| self.retire(it));
     }
 
-    /// The merge that is due, if its result would have at most `most_bytes`.
-    pub fn plan_merge(&self, most_bytes: u64) -> Option<Merge> {
-        let level = |run: &Run| run.span.segments.len().ilog(FAN_IN);
-        let is_due = |runs: &&[(Run, _)]| {
-            runs.iter().map(|(run, _)| level(run)).all_equal()
-                && runs.iter().map(|(run, _)| run.bytes()).sum::<u64>() <= most_bytes
+    fn retire(&mut self, part: Part) {
+        self.obsolete_bytes += part.file_bytes();
+        self.obsolete.push(part);
+    }
+
+    /// The next merge that is due. All together need at most `room` bytes of the disk.
+    pub fn plan_merge(&mut self, room: u64) -> Option<Merge> {
+        let (files, floor, obsolete) = (self.files.clone(), self.floor, Vec::new());
+        let mut merge = Merge { files, inputs: Vec::new(), obsolete, floor };
+        if self.obsolete.is_empty() {
+            merge.inputs = self.due_inputs(room.min(MOST_RUN_BYTES))?.to_vec();
+            let bytes = merge.inputs.iter().map(Part::file_bytes).sum();
+            self.under_way.push((span_of(&merge.inputs)?.segments, bytes));
+        }
+        merge.obsolete = std::mem::take(&mut self.obsolete);
+        Some(merge)
+    }
+
+    fn due_inputs(&self, room: u64) -> Option<&[Part]> {
+        let is_free = |part: &Part| {
+            !self.under_way.iter().any(|(it, _)| it.contains(&part.span().segments.start))
         };
-        let inputs = self.runs.windows(FAN_IN).find(is_due)?.iter().map(|(run, _)| run.clone());
-        Some(Merge { files: self.files.clone(), inputs: inputs.collect(), floor: self.floor })
+        if let Some(table) = self.parts.iter().find(|it| it.run().is_none() && is_free(it)) {
+            return Some(std::slice::from_ref(table));
+        }
+        let taken = self.obsolete_bytes + self.under_way.iter().map(|it| it.1).sum::<u64>();
+        // The largest run leaves room for small merges beside its own.
+        let largest = room - room / 8;
+        let fits = |parts: &&[Part]| {
+            let bytes = parts.iter().map(Part::file_bytes).sum::<u64>();
+            bytes <= largest.min(room.saturating_sub(taken))
+                && parts.iter().all(|it| it.run().is_some() && is_free(it))
+        };
+        let level = |part: &Part| part.span().segments.len().ilog(FAN_IN);
+        let alike = self.parts.windows(FAN_IN).filter(|it| it.iter().map(level).all_equal());
+        // Runs that are too large for that still grow in pairs.
+        let pairs = self.parts.windows(2).filter(|it| it[1].file_bytes() > largest / FAN_IN as u64);
+        alike.chain(pairs).find(fits).filter(|_| self.under_way.len() < MOST_MERGES)
     }
 
     /// Puts a merged run in the place of its inputs, unless some have been forgotten meanwhile.
-    pub fn finish_merge(&mut self, Merged { inputs, span, output }: Merged) -> Result<(), Error> {
-        let first = self.runs.iter().position(|(run, _)| *run == inputs[0]);
-        let (Some(first), Ok(run)) = (first, &output) else {
-            self.files.remove(&Run::path_of(&span.segments))?;
-            return if first.is_some() {
-                self.discard_if_damaged(output).map(drop)
-            } else {
-                Ok(())
-            };
-        };
-        self.runs.splice(first..first + inputs.len(), [(run.clone(), None)]);
-        inputs.iter().try_for_each(|input| self.files.remove(&input.path()))?;
-        self.load_filters()
+    pub fn finish_merge(&mut self, Merged { deleted_bytes, output }: Merged) -> Result<(), Error> {
+        self.obsolete_bytes -= deleted_bytes?;
+        let Some((segments, output)) = output else { return Ok(()) };
+        self.under_way.retain(|(it, _)| *it != segments);
+        let first = self.parts.iter().position(|it| it.span().segments.start == segments.start);
+        match (first, output) {
+            (Some(first), Ok(run)) => {
+                let end = self.parts.partition_point(|it| it.span().segments.end <= segments.end);
+                let inputs = Vec::from_iter(self.parts.splice(first..end, [Part::Run(run.into())]));
+                inputs.into_iter().for_each(|it| self.retire(it));
+            }
+            (None, Ok(run)) => self.retire(Part::Run(run.into())),
+            (first, Err(error)) => {
+                self.files.remove(&Head::path_of(&segments))?;
+                return first.map_or(Ok(()), |_| self.discard_if_damaged(Err(error)));
+            }
+        }
+        Ok(())
     }
 
     fn discard_if_damaged<T>(&self, result: Result<T, Error>) -> Result<T, Error> {
@@ -152,24 +246,48 @@ impl Index {
 }
 
 impl Merge {
-    /// Writes the merged run. That can take a minute, unless `is_stopped` is set meanwhile.
+    /// Does the work. That can take a minute, unless `is_stopped` is set meanwhile.
     pub fn run(self, is_stopped: &AtomicBool) -> Merged {
-        let Self { files, inputs, floor } = self;
-        let (first, last) = (&inputs[0].span, &inputs[inputs.len() - 1].span);
-        let segments = first.segments.start..last.segments.end;
-        let span = Span { segments, before: first.before, after: last.after };
-        // An error sorts first, and a key's older record before its newer one.
-        let rank = |entry: &Result<Entry, _>| entry.as_ref().ok().map(|(key, it)| (*key, it.place));
-        let sorted = inputs.iter().map(|run| run.iter(&files)).kmerge_by(|a, b| rank(a) < rank(b));
-        let sorted = sorted.filter_ok(|(_, record)| record.place.0 >= floor);
-        let sorted =
-            sorted.map(|it| if is_stopped.load(Relaxed) { Err(Error::Stopped) } else { it });
-        let most = inputs.iter().map(|run| run.entries).sum();
-        // It is synced only because making it again would take long.
-        let output = Run::write(&files, span.clone(), most, sorted).and_then(|run| {
-            files.call(&run.path(), |disk| disk.sync(&run.path()))?;
-            files.sync_folder(FOLDER).map(|()| run)
-        });
-        Merged { inputs, span, output }
+        let Self { files, inputs, obsolete, floor } = self;
+        let delete = |run: &Run| files.remove(&run.head.path()).map(|()| run.head.bytes());
+        let deleted_bytes = obsolete.iter().filter_map(Part::run).map(delete).sum();
+        let make = |it: Span| (it.segments.clone(), write(&files, it, &inputs, floor, is_stopped));
+        Merged { deleted_bytes, output: span_of(&inputs).map(make) }
     }
+}
+
+fn span_of(parts: &[Part]) -> Option<Span> {
+    let (first, last) = (parts.first()?.span(), parts.last()?.span());
+    let segments = first.segments.start..last.segments.end;
+    Some(Span { segments, before: first.before, after: last.after })
+}
+
+/// Writes the run of one table, or of several runs, without the keys from before the segment `floor`.
+fn write(
+    files: &Files,
+    span: Span,
+    inputs: &[Part],
+    floor: u32,
+    is_stopped: &AtomicBool,
+) -> Result<Run, Error> {
+    let capacity = inputs.iter().map(Part::entries).sum();
+    if let [Part::Table(_, table)] = inputs {
+        let mut order = Vec::from_iter(table.keys().map(|it| u128::from_be_bytes(it.0)).zip(0..));
+        order.sort_unstable_by_key(|(key, _)| *key);
+        let entry = |(key, at): (u128, usize)| Ok((KeyHash(key.to_be_bytes()), table[at]));
+        return Run::write(files, span, capacity, order.into_iter().map(entry));
+    }
+    // Keys are left out only once the label and the journal say durably that they are forgotten.
+    files.flush()?;
+    // An error sorts first, and a key's older record before its newer one.
+    let rank = |entry: &Result<Entry, _>| {
+        entry.as_ref().ok().map(|(key, it)| (u128::from_be_bytes(key.0), it.place))
+    };
+    let runs = inputs.iter().filter_map(Part::run).map(|run| run.head.iter(files));
+    let sorted = runs.kmerge_by(|a, b| rank(a) < rank(b)).filter_ok(|(_, it)| it.place.0 >= floor);
+    let sorted = sorted.map(|it| if is_stopped.load(Relaxed) { Err(Error::Stopped) } else { it });
+    let run = Run::write(files, span, capacity, sorted)?;
+    // It is synced only because making it again would take long.
+    files.call(&run.head.path(), |disk| disk.sync(&run.head.path()))?;
+    files.sync_folder(FOLDER).map(|()| run)
 }

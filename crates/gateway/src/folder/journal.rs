@@ -189,26 +189,16 @@ impl Journal {
     }
 
     /// Writes an entry. A file ends once it has `file_bytes`, and is deleted once its keys are settled.
-    pub fn write(
-        &mut self,
-        clock: Duration,
-        progress: Progress,
-        file_bytes: u64,
-    ) -> Result<(), Error> {
+    pub fn write(&mut self, clock: Duration, progress: Progress, file_bytes: u64) {
         if self.open.as_ref().is_some_and(|it| it.size() >= file_bytes) {
             self.sync();
-            self.files.flush()?;
             let bytes = self.open.take().map_or(0, |it| it.size());
             let (number, next_number) = (self.open_number, self.progress.next_number);
             self.closed.push_back(Closed { number, bytes, next_number });
             self.open_number += 1;
         }
-        let open = match &mut self.open {
-            Some(open) => open,
-            none => {
-                none.insert(Appender::open(&self.files, numbered(FOLDER, self.open_number), 0)?)
-            }
-        };
+        let create = || Appender::create(&self.files, numbered(FOLDER, self.open_number));
+        let open = self.open.get_or_insert_with(create);
         let first = progress.next_number - self.taken.len() as u64;
         let (mut taken, mut predecessors) = (Vec::with_capacity(self.taken.len()), BTreeMap::new());
         for (number, (envelope, own)) in (first..).zip(self.taken.drain(..)) {
@@ -228,7 +218,6 @@ impl Journal {
             open.sync();
             self.files.remove_later(&numbered(FOLDER, settled.number));
         }
-        Ok(())
     }
 
     pub fn sync(&mut self) {

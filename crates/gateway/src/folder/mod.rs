@@ -18,6 +18,7 @@
 //! After any error it must be dropped, and opened again.
 
 mod ages;
+mod filter;
 mod former_acks;
 mod former_ages;
 mod frames;
@@ -34,7 +35,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_chain::{
-    Backlog, Horizon, KeyHash, Link, Pending, Predecessors, Reach, Request, Signing, Tip,
+    Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing, Tip,
 };
 use tidelog_core::{Ack, Beat, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
@@ -179,7 +180,10 @@ impl Folder {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
-        let history = History::open(files, owner, journal.clock(), run_bytes)?;
+        let first_pending = backlog.requests.first().map_or(Number::MAX, |(number, _)| *number);
+        let unsettled = backlog.signings.iter().filter(|it| it.numbers.start >= first_pending);
+        let unsettled = Vec::from_iter(unsettled.map(|it| it.header));
+        let history = History::open(files, owner, journal.clock(), run_bytes, &unsettled)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
         let (ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
@@ -300,7 +304,7 @@ impl Folder {
         let progress = Progress { pending, next_number, absent_before };
         let has_signed = self.journal.has_signed();
         if has_signed || progress != *last || now >= self.journal.clock() + CLOCK_STEP {
-            self.journal.write(now, progress, self.segment_bytes())?;
+            self.journal.write(now, progress, self.segment_bytes());
         }
         if has_signed {
             self.journal.sync();
@@ -326,13 +330,12 @@ impl Folder {
         self.measure(now)?;
         let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
         while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
-            if history.drop_batches(now, Some(horizon))? {
+            if history.drop_batches(now, Some(horizon)) {
             } else if history.may_begin_at(1, now, horizon) {
                 // The journal must not fall back to a slot that the history no longer has.
                 self.journal.sync();
-                self.files.flush()?;
-                history.forget_oldest(now)?;
-            } else if !history.drop_batches(now, None)?
+                history.forget_oldest(now);
+            } else if !history.drop_batches(now, None)
                 // The open segment may date from a larger budget.
                 && !history.close_if_full(now, oversized)?
             {
@@ -343,12 +346,10 @@ impl Folder {
         Ok(())
     }
 
-    /// The merge of the index that is due. One may be under way at a time.
-    pub fn plan_merge(&self) -> Option<Merge> {
-        self.history
-            .as_ref()?
-            .index
-            .plan_merge((self.usage.budget / MARGIN).min(self.usage.free_bytes) / 2)
+    /// The next merge of the index that is due. Several may be under way, and each must be finished.
+    pub fn plan_merge(&mut self) -> Option<Merge> {
+        let room = (self.usage.budget / MARGIN).min(self.usage.free_bytes) / 2;
+        self.history.as_mut()?.index.plan_merge(room)
     }
 
     /// Takes the result of a merge that this folder has planned.
@@ -369,6 +370,8 @@ impl Folder {
             ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,
             ample => ample,
         };
+        let obsolete = self.history.as_ref().map_or(0, |it| it.index.obsolete_bytes());
+        let free_bytes = free_bytes.saturating_add(obsolete);
         let budget = self.disk_bytes.min(bytes.saturating_add(free_bytes));
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tidelog_gateway::Error;
+use tidelog_gateway::folder::Evidence;
 use tidelog_store::MemoryDisk;
 
 use crate::fixture::*;
@@ -34,6 +35,10 @@ fn run(disk: &Arc<MemoryDisk>, log: &mut Log, told: &mut Told, end: u32) -> Resu
         told.pending += 500;
         gateway.finish(log)?;
         told.saved = told.pending;
+    }
+    for key in (0..end).step_by(250) {
+        let record = gateway.folder.get(hash(key))?.unwrap();
+        assert!(Evidence::new(disk.clone()).read(&record)?.1.is_some(), "{key} lacks its batch");
     }
     gateway.check(log)
 }

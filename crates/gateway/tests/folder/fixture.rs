@@ -350,12 +350,12 @@ impl Gateway {
             }
         }
         self.folder.commit(running, self.payer.pending())?;
+        while let Some(merge) = self.folder.plan_merge() {
+            self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
+        }
         self.folder.make_room(running, self.payer.horizon())?;
         if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());
-        }
-        if let Some(merge) = self.folder.plan_merge() {
-            self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }
         self.write()
     }

@@ -5,5 +5,6 @@ mod damage;
 mod faults;
 mod fixture;
 mod former;
+mod index;
 mod lists;
 mod room;

@@ -38,7 +38,7 @@ fn a_full_folder_has_every_key_in_135_bytes() {
 
     let (reads, read_bytes) = (disk.reads(), disk.bytes_read());
     (keys..keys + 10_000).for_each(|key| assert_eq!(gateway.position(key).unwrap(), None));
-    assert!(disk.reads() - reads < 600, "{} reads for new keys", disk.reads() - reads);
+    assert!(disk.reads() - reads < 10, "{} reads for new keys", disk.reads() - reads);
     Gateway::open(&disk, limits).unwrap();
     assert!(disk.bytes_read() - read_bytes < limits.disk_bytes / 5, "a start reads most of it");
 }

@@ -176,6 +176,17 @@ impl Disk for FolderDisk {
         self.writable(path)?.sync_data()
     }
 
+    fn sync_together(&self, paths: &[&str]) -> io::Result<()> {
+        let Some((first, others)) = paths.split_first() else { return Ok(()) };
+        std::thread::scope(|scope| {
+            let start =
+                |path| std::thread::Builder::new().spawn_scoped(scope, move || self.sync(path));
+            let threads = others.iter().copied().map(start).collect::<io::Result<Vec<_>>>()?;
+            self.sync(first)?;
+            threads.into_iter().try_for_each(|it| it.join().expect("a sync does not panic"))
+        })
+    }
+
     #[cfg(target_os = "linux")]
     fn drop_cache(&self, path: &str) -> io::Result<()> {
         let file = self.find(File::open(self.root.join(path)))?;

@@ -56,6 +56,11 @@ pub trait Disk: Send + Sync {
     /// Makes the content of a file durable.
     fn sync(&self, path: &str) -> io::Result<()>;
 
+    /// The same for several files, in no order. After an error, any of them may have failed.
+    fn sync_together(&self, paths: &[&str]) -> io::Result<()> {
+        paths.iter().try_for_each(|path| self.sync(path))
+    }
+
     /// Makes reads of a file that was just synced come from the device. After a failed sync, of any process,
     /// the cache can hold bytes that no later sync writes.
     fn drop_cache(&self, _path: &str) -> io::Result<()> {

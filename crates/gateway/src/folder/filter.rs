@@ -1,0 +1,181 @@
+//! Says from memory which entries of a run may have a key, in 2.5 bytes for each entry.
+//!
+//! It is an Elias-Fano code of the start of each hash. The hashes' range is cut into as many
+//! *buckets* as there are entries, and 16 buckets make a *group*. For the entries in their order it has:
+//!
+//! | | bits an entry | |
+//! | --- | --- | --- |
+//! | starts | 2 | the number of each group's first entry |
+//! | prints | 16 | more bits of each entry's hash |
+//! | marks | 2 | for entry number i in bucket b, the bit i + b |
+//!
+//! A key that the run lacks costs two cache misses, and matches an entry once in 65,536 times. A
+//! Bloom filter of this size would do so 30 times as often.
+
+use std::ops::Range;
+
+use tidelog_chain::KeyHash;
+
+const GROUP_BUCKETS: usize = 16;
+/// So many prints are compared at once. One group in 8,000 has more.
+const WINDOW: usize = 32;
+
+pub struct Filter {
+    groups: usize,
+    /// The starts, the prints and the marks.
+    bytes: Vec<u8>,
+}
+
+/// Makes a filter of keys that come in their order.
+pub struct Builder {
+    filter: Filter,
+    entries: usize,
+    /// The groups below this one have their starts.
+    next_group: usize,
+}
+
+impl Filter {
+    /// The size of a filter for at most so many entries.
+    pub fn bytes_for(capacity: u64) -> usize {
+        let filter = Self::from_bytes(capacity, Vec::new());
+        filter.marks_at() + 2 * filter.buckets() / 8
+    }
+
+    pub fn from_bytes(capacity: u64, bytes: Vec<u8>) -> Self {
+        Self { groups: (capacity as usize).div_ceil(GROUP_BUCKETS).max(1), bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// False for nearly all keys that it lacks. Nothing here branches on what it reads, so the
+    /// processor fetches the next filter's lines meanwhile.
+    #[inline]
+    pub fn may_have(&self, key: KeyHash) -> bool {
+        let entries = self.entries_of(self.bucket(key) / GROUP_BUCKETS);
+        let (window, wanted) = (&self.prints()[entries.start..][..WINDOW], print(key));
+        let matches =
+            window.iter().fold(false, |any, it| any | (u16::from_le_bytes(*it) == wanted));
+        matches | (entries.len() > WINDOW)
+    }
+
+    /// The numbers of the entries that may have `key`, rising.
+    pub fn candidates(&self, key: KeyHash) -> impl Iterator<Item = u64> {
+        let (bucket, marks) = (self.bucket(key), &self.bytes[self.marks_at()..]);
+        let entries = self.entries_of(bucket / GROUP_BUCKETS);
+        let first_mark = entries.start + bucket / GROUP_BUCKETS * GROUP_BUCKETS;
+        let marked =
+            (first_mark..8 * marks.len()).filter(|bit| marks[bit / 8] >> (bit % 8) & 1 == 1);
+        let fits = move |&(entry, mark): &(usize, usize)| {
+            mark == entry + bucket && u16::from_le_bytes(self.prints()[entry]) == print(key)
+        };
+        entries.zip(marked).filter(fits).map(|(entry, _)| entry as u64)
+    }
+
+    fn buckets(&self) -> usize {
+        self.groups * GROUP_BUCKETS
+    }
+
+    fn bucket(&self, key: KeyHash) -> usize {
+        let fraction = u64::from_be_bytes(key.0.as_chunks().0[0]);
+        ((u128::from(fraction) * self.buckets() as u128) >> 64) as usize
+    }
+
+    fn entries_of(&self, group: usize) -> Range<usize> {
+        let start = |group: usize| u32::from_le_bytes(self.bytes.as_chunks().0[group]) as usize;
+        start(group)..start(group + 1)
+    }
+
+    fn prints(&self) -> &[[u8; 2]] {
+        self.bytes[self.prints_at()..].as_chunks().0
+    }
+
+    fn prints_at(&self) -> usize {
+        size_of::<u32>() * (self.groups + 1)
+    }
+
+    fn marks_at(&self) -> usize {
+        self.prints_at() + size_of::<u16>() * (self.buckets() + WINDOW)
+    }
+}
+
+fn print(key: KeyHash) -> u16 {
+    u16::from_le_bytes([key.0[8], key.0[9]])
+}
+
+impl Builder {
+    /// For at most so many keys, which are fewer than 2³².
+    pub fn new(capacity: u64) -> Self {
+        let filter = Filter::from_bytes(capacity, vec![0; Filter::bytes_for(capacity)]);
+        Self { filter, entries: 0, next_group: 0 }
+    }
+
+    pub fn push(&mut self, key: KeyHash) {
+        let bucket = self.filter.bucket(key);
+        self.start_groups_up_to(bucket / GROUP_BUCKETS);
+        let print_at = self.filter.prints_at() + size_of::<u16>() * self.entries;
+        self.filter.bytes[print_at..][..2].copy_from_slice(&print(key).to_le_bytes());
+        let mark = 8 * self.filter.marks_at() + self.entries + bucket;
+        self.filter.bytes[mark / 8] |= 1 << (mark % 8);
+        self.entries += 1;
+    }
+
+    pub fn finish(mut self) -> Filter {
+        self.start_groups_up_to(self.filter.groups);
+        self.filter
+    }
+
+    fn start_groups_up_to(&mut self, last: usize) {
+        while self.next_group <= last {
+            let start = (self.entries as u32).to_le_bytes();
+            self.filter.bytes.as_chunks_mut().0[self.next_group] = start;
+            self.next_group += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn hash(number: u32) -> KeyHash {
+        KeyHash::of(&number.to_le_bytes())
+    }
+
+    fn filter_of(capacity: usize, keys: &mut [KeyHash]) -> Filter {
+        let mut builder = Builder::new(capacity as u64);
+        keys.sort();
+        keys.iter().for_each(|it| builder.push(*it));
+        builder.finish()
+    }
+
+    #[test]
+    fn every_entry_is_found_however_the_hashes_are_spread() {
+        let spreads: [fn(KeyHash) -> KeyHash; 4] = [
+            |it| it,
+            |it| KeyHash((u128::from_be_bytes(it.0) >> 40).to_be_bytes()),
+            |it| KeyHash((!(u128::from_be_bytes(it.0) >> 40)).to_be_bytes()),
+            |it| KeyHash([it.0[0] & 0xc0; 16]),
+        ];
+        for (count, spare) in [(0, 0), (1, 0), (16, 0), (17, 0), (1024, 0), (700, 5000)] {
+            for spread in spreads {
+                let mut keys = Vec::from_iter((0..count).map(hash).map(spread));
+                let filter = filter_of(keys.len() + spare, &mut keys);
+                for (key, entry) in keys.iter().zip(0..) {
+                    assert!(filter.may_have(*key) && filter.candidates(*key).any(|it| it == entry));
+                }
+                assert_eq!(filter.candidates(hash(u32::MAX)).count(), 0);
+            }
+        }
+    }
+
+    #[test]
+    fn a_key_takes_20_bits_and_one_in_50_000_that_it_lacks_matches() {
+        let filter = filter_of(100_000, &mut Vec::from_iter((0..100_000).map(hash)));
+        assert!(filter.bytes().len() < 250_100);
+        let others = (100_000..5_100_000).map(hash).filter(|it| filter.may_have(*it));
+        let matches = others.flat_map(|it| filter.candidates(it)).count();
+        assert!(matches < 100, "{matches}");
+    }
+}
