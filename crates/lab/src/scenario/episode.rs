@@ -1,11 +1,16 @@
 //! What goes wrong, to whom, and when.
 
 use std::fmt;
+use std::iter::successors;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Node;
+
+/// A starved process runs for a share of each period of this length.
+const STARVING_PERIOD: Duration = Duration::from_millis(150);
 
 /// One repeat of an event, with its nodes drawn.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +35,22 @@ impl Episode {
     pub fn holds(&self, node: Node, time: Duration) -> bool {
         self.is_on(time) && self.nodes.contains(&node)
     }
+
+    /// The times for which it freezes a process. A starved one is first frozen after the share
+    /// `phase` of a period, so that processes need not freeze together.
+    pub fn freezes(&self, phase: f64) -> Vec<Range<Duration>> {
+        let (first, period, length) = match self.fault {
+            Fault::Pause => (self.from, Duration::MAX, self.until - self.from),
+            Fault::Starve { share } => {
+                let [delay, length] = [phase, 1.0 - share].map(|it| STARVING_PERIOD.mul_f64(it));
+                (self.from + delay, STARVING_PERIOD, length)
+            }
+            _ => return Vec::new(),
+        };
+        let starts = successors(Some(first), |it| it.checked_add(period));
+        let starts = starts.take_while(|it| *it < self.until);
+        starts.map(|start| start..self.until.min(start + length)).collect()
+    }
 }
 
 /// What an event does.
@@ -51,6 +72,11 @@ pub enum Fault {
     },
     /// The process is frozen.
     Pause,
+    /// The process is frozen for a part of every 150 ms.
+    Starve {
+        /// The share of the time for which it runs.
+        share: f64,
+    },
     /// The process is killed, and restarts on the same disk.
     Kill,
     /// The process is killed, and restarts on an empty disk.
@@ -81,6 +107,7 @@ impl Fault {
             Self::Delay(_) => "delay",
             Self::Cut { .. } => "cut",
             Self::Pause => "pause",
+            Self::Starve { .. } => "starve",
             Self::Kill => "kill",
             Self::Wipe => "wipe",
             Self::RollBack { .. } => "roll-back",
@@ -104,6 +131,7 @@ impl Fault {
             }
             Self::Delay(delay) => format!("{} ms", delay.as_millis()),
             Self::Cut { one_way: true } => "one way".into(),
+            Self::Starve { share } => format!("to {share} of the time"),
             Self::RollBack { to } => format!("to {} s", to.as_secs_f64()),
             Self::Corrupt { files } => format!("{files} of its files"),
             Self::Lie(lies) => lies.how.iter().map(How::to_string).collect::<Vec<_>>().join(", "),

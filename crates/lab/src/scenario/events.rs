@@ -69,6 +69,10 @@ impl Context<'_> {
             Verb::Delay => Fault::Delay(value(&event.ms).ok_or_else(|| needs("`ms`"))?.millis()),
             Verb::Cut => Fault::Cut { one_way: value(&event.one_way).unwrap_or(false) },
             Verb::Pause => Fault::Pause,
+            Verb::Starve => {
+                let share = value(&event.share).map(|it| it.0).filter(|it| *it < 1.0);
+                Fault::Starve { share: share.ok_or_else(|| needs("a `share` below 1"))? }
+            }
             Verb::Kill => Fault::Kill,
             Verb::Wipe => Fault::Wipe,
             Verb::RollBack => {
@@ -111,6 +115,7 @@ impl Context<'_> {
             (place(&event.down_mbps), "throttle"),
             (place(&event.ms), "delay"),
             (place(&event.one_way), "cut"),
+            (place(&event.share), "starve"),
             (place(&event.to), "roll-back"),
             (place(&event.files), "corrupt"),
             (place(&event.how), "lie"),

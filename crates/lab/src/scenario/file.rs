@@ -155,6 +155,7 @@ pub struct Event {
     // Gains a cut whose nodes still hear the rest. Off because the usual cut is in both directions. Turn it
     // on to rehearse a dead uplink. Its gain was not measured, and it has no journal entry.
     pub one_way: Option<Spanned<bool>>,
+    pub share: Option<Spanned<Amount>>,
     pub to: Option<Spanned<Amount>>,
     pub files: Option<Spanned<usize>>,
     pub how: Option<Spanned<Hows>>,
@@ -172,6 +173,7 @@ pub enum Verb {
     Delay,
     Cut,
     Pause,
+    Starve,
     Kill,
     Wipe,
     RollBack,

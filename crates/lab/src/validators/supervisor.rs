@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
@@ -31,6 +32,8 @@ pub struct Supervisor<'a> {
     /// Where its lies and accidents are noted.
     outside: &'a Mutex<Outside>,
     episodes: Vec<&'a Episode>,
+    /// When its episodes freeze it.
+    freezes: Vec<Range<Duration>>,
     process: Option<Process>,
     tenure: Tenure,
     /// When the load starts, once that is known.
@@ -50,11 +53,13 @@ impl<'a> Supervisor<'a> {
         let own = scenario.episodes.iter().filter(|it| it.nodes.contains(&validator.resident.node));
         let episodes: Vec<_> = own.collect();
         let (tenure, start, moment) = (*validator.tenure.borrow(), Instant::now(), Duration::ZERO);
+        let phase = scenario.rng(&format!("starve {}", validator.resident.node)).random();
         let mut supervisor = Self {
             validator,
             scenario,
             programs,
             outside,
+            freezes: episodes.iter().flat_map(|it| it.freezes(phase)).collect(),
             episodes,
             process: None,
             tenure,
@@ -91,7 +96,8 @@ impl<'a> Supervisor<'a> {
         self.start = start;
         let copies = self.copy_times();
         let ends = self.episodes.iter().flat_map(|episode| [episode.from, episode.until]);
-        let moments: BTreeSet<_> = ends.chain(copies.iter().copied()).collect();
+        let freezes = self.freezes.iter().flat_map(|freeze| [freeze.start, freeze.end]);
+        let moments: BTreeSet<_> = ends.chain(freezes).chain(copies.iter().copied()).collect();
         for time in moments {
             self.watch_until(sleep_until(start + time)).await?;
             let (node, second) = (self.validator.resident.node, time.as_secs_f64());
@@ -165,7 +171,7 @@ impl<'a> Supervisor<'a> {
         }
         if let Some(process) = &mut self.process {
             process.order(Orders::of(&on, self.scenario)).await;
-            process.set_paused(on.contains(&&Fault::Pause))?;
+            process.set_paused(self.freezes.iter().any(|it| it.contains(&self.moment)))?;
         }
         Ok(())
     }

@@ -230,6 +230,19 @@ fn random_sets_avoid_liars_and_held_nodes_and_a_repeat_without_enough_is_skipped
 }
 
 #[test]
+fn a_starved_node_is_frozen_for_the_rest_of_each_period_until_the_event_ends() {
+    let event = "[[event]]\nat = 1\nfor = 0.4\nnodes = '2'\ndo = 'starve'\n";
+    let freezes = parse(&format!("{event}share = 0.4")).unwrap().episodes[0].freezes(0.2);
+    let ms = |time: Duration| (time.as_secs_f64() * 1e3).round();
+    let freezes = Vec::from_iter(freezes.iter().map(|it| [ms(it.start), ms(it.end)]));
+    assert_eq!(freezes, [[1030.0, 1120.0], [1180.0, 1270.0], [1330.0, 1400.0]]);
+    for share in ["", "share = 1"] {
+        let mistake = parse(&format!("{event}{share}")).unwrap_err().to_string();
+        assert!(mistake.contains("a `share` below 1"), "{mistake}");
+    }
+}
+
+#[test]
 fn random_liars_never_outnumber_f() {
     let event =
         "[[event]]\nat = 0\nfor = 5\nevery = 10\nnodes = 'random:2'\ndo = 'lie'\nhow = 'flood'";
