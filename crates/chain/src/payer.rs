@@ -97,6 +97,8 @@ pub struct Payer {
     clock: Timestamp,
     /// Whether there has been input since it last did all that was due.
     has_news: bool,
+    /// Whether a node has answered since the start, and so has shown whether there is a later charter.
+    has_heard: bool,
     is_starting: bool,
     has_surveyed: bool,
     /// Whether it is the writer by a batch that has counted since its start.
@@ -140,6 +142,7 @@ impl Payer {
             keys_at: running_time,
             clock: Timestamp::NONE,
             has_news: true,
+            has_heard: false,
             is_starting: tip.is_none(),
             has_surveyed: tip.is_some(),
             has_written: false,
@@ -257,6 +260,7 @@ impl Payer {
     /// Takes news of a stream of batches.
     pub fn handle_event(&mut self, now: Duration, call: CallId, event: CarryEvent) {
         self.handle_timeout(now);
+        self.has_heard = true;
         if self.carriers.hear(now, self.clock, &mut self.network, call, &event)
             && let CarryEvent::Ordered(_, proof) = event
         {
@@ -267,6 +271,7 @@ impl Payer {
     /// Takes the answer to a question, which ends its call.
     pub fn handle_answer(&mut self, now: Duration, call: CallId, answer: Answer) {
         self.handle_timeout(now);
+        self.has_heard = true;
         if let Some(question) = self.questions.get(call) {
             if self.reader.take(self.writer.tip(), question, answer) {
                 self.may_read |= matches!(question, Question::Batch(_));
@@ -608,9 +613,11 @@ impl Payer {
         self.writer.idle_since().and_then(due).is_some_and(|at| at <= self.running_time)
     }
 
-    /// Whether a key that its history lacks is new, and can be sealed if it must be.
+    /// Whether a key that its history lacks is new, and can be sealed if it must be. A charter may
+    /// have listed parties while it was stopped, so it signs nothing in the clear unless it has asked.
     fn can_pay(&self) -> bool {
-        self.reader.horizon.is_reached(self.running_time)
+        (self.has_heard || !self.reader.cluster.rules().parties.is_empty())
+            && self.reader.horizon.is_reached(self.running_time)
             && self.lacks_earlier_for().is_none()
             && self.writer.lack().is_none()
     }

@@ -24,6 +24,7 @@ use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
 use crate::queue::Application;
+use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::signer_metrics::SignerMetrics;
 use crate::{Error, beats};
@@ -161,7 +162,7 @@ fn start_paying(
     let driver = Handle::start(Setup {
         disk,
         config: tidelog_chain::Config {
-            view_keys: Arc::new(tidelog_core::ViewKeyring::new(committee.id(), [])),
+            view_keys: client.view_keys().keyring().clone(),
             cluster: committee,
             signer,
             validators,
@@ -185,6 +186,7 @@ fn start_paying(
             chain_end,
             first_receipts: receipts.clone(),
             receipts,
+            readers: Readers(client.clone()),
             import,
             denial,
             disk: watch,

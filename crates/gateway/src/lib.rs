@@ -26,6 +26,7 @@ mod metrics;
 mod payments;
 mod port;
 mod queue;
+mod readers;
 mod reads;
 mod receipts;
 mod refusal;

@@ -7,7 +7,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use serde::Serialize;
 use tidelog_chain::{KeyHash, Request, Role, Verdict};
 use tidelog_client::check_key;
-use tidelog_core::{Envelope, Position, Receipt, Slot, Timestamp};
+use tidelog_core::{Envelope, Position, Receipt, Sealed, Slot, Timestamp};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::{oneshot, watch};
 use tokio::time::{timeout, timeout_at};
@@ -19,6 +19,7 @@ use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
 use crate::queue::Application;
+use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::request::{self, repeats};
 
@@ -43,6 +44,7 @@ pub struct Payments {
     pub receipts: Receipts,
     /// For the answers to payments, which must not wait behind questions about old keys.
     pub first_receipts: Receipts,
+    pub readers: Readers,
     /// The keys of an earlier release's outbox, which the chain does not know.
     pub import: Option<Import>,
     /// Tells the driver what the nodes say while none lets it submit.
@@ -116,7 +118,18 @@ impl Status {
 
     /// The deadline with which it was ordered, in RFC 3339.
     pub fn not_after(&self) -> Option<String> {
-        Some(Envelope::parse(self.receipt()?.transaction.clone())?.not_after()?.to_string())
+        let transaction = &self.receipt()?.transaction;
+        let deadline = match Sealed::parse(transaction.clone()) {
+            Some(sealed) => sealed.not_after(),
+            None => Envelope::parse(transaction.clone())?.not_after(),
+        };
+        Some(deadline?.to_string())
+    }
+
+    /// Those for whom it is sealed, if it is saved.
+    pub fn readers(&self, readers: &Readers) -> Vec<String> {
+        let Self::Saved(receipt) = self else { return Vec::new() };
+        readers.of(receipt)
     }
 }
 
@@ -157,16 +170,18 @@ impl Payments {
         Self { application: Application::unique(), receipts, first_receipts, ..self.clone() }
     }
 
-    /// Checks what an application asks for, and puts it in an envelope.
+    /// Checks what an application asks for, and puts it in an envelope. The parties that it pays
+    /// `to` become topics.
     pub fn draft(
         &self,
         key: &str,
-        topics: &[String],
+        (to, topics): (&[String], &[String]),
         data: &[u8],
         not_after: Option<Timestamp>,
     ) -> Result<Request, Refusal> {
         self.check_key(key)?;
-        request::draft(key, topics, data, not_after)
+        self.readers.check_payees(to)?;
+        request::draft(key, to.iter().chain(topics), data, not_after)
     }
 
     /// Whether an earlier release has taken just this text as a key.
@@ -479,7 +494,7 @@ impl Payments {
         failure.clone().map_or(Ok(()), Err)?;
         let receipt =
             self.receipts.of(record).await.inspect_err(|it| *failure = Some(it.clone()))?;
-        let paid = Envelope::parse(receipt.transaction);
+        let paid = self.readers.paid(&receipt);
         let is_retry = paid.is_some_and(|paid| repeats(request.envelope(), &paid));
         if is_retry { Ok(Outcome::Recorded(record)) } else { Err(Box::new(Refusal::Conflict)) }
     }

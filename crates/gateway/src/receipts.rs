@@ -113,13 +113,15 @@ impl Receipts {
         // A slice would keep the whole batch in memory.
         let (transaction, proof) =
             (Bytes::copy_from_slice(transaction), Proof::Pages { order: order.clone(), pages });
-        Ok(Receipt {
+        let mut receipt = Receipt {
             slot: position.slot,
             index: position.index,
             transaction,
             proof,
             disclosure: None,
-        })
+        };
+        self.client.view_keys().disclose(&self.client.cluster(), &mut receipt)?;
+        Ok(receipt)
     }
 
     async fn coded(&self, record: Record) -> Result<Arc<Coded>, Refusal> {

@@ -3,7 +3,7 @@
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidelog_client::STALE_FILE_ADVICE;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Slot, Timestamp};
+use tidelog_core::{MAX_TRANSACTION_BYTES, SealError, Sealed, Slot, Timestamp};
 use tidelog_listener::{Denial, problem};
 use tonic::Code;
 
@@ -21,6 +21,16 @@ pub enum Refusal {
         "a payment may have {MAX_TRANSACTION_BYTES} bytes, with its key, topics and 12 more, or 20 with a deadline"
     )]
     TooLarge,
+    #[error(
+        "a sealed payment may have {} bytes, with its key, topics and 12 more, or 20 with a deadline",
+        Sealed::MAX_ENVELOPE_BYTES
+    )]
+    TooLargeToSeal,
+    #[error(
+        "{0}, so this gateway neither pays nor knows which keys are new. Add that key to the view.keys beside its \
+         --payer-key, or to a file of its --view-keys, and try again with the same idempotency key; it needs no restart"
+    )]
+    LacksViewKey(String),
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
     Conflict,
     #[error(
@@ -177,7 +187,9 @@ impl Refusal {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
-            Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument),
+            Self::TooLarge | Self::TooLargeToSeal => {
+                (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument)
+            }
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
             Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
@@ -189,6 +201,7 @@ impl Refusal {
             Self::OnlyReads => (StatusCode::FORBIDDEN, Code::FailedPrecondition),
             Self::Starting(_)
             | Self::TooSmall
+            | Self::LacksViewKey(_)
             | Self::LacksEarlier(_)
             | Self::LacksBatches(_)
             | Self::ShortRetention { .. }
@@ -222,6 +235,18 @@ impl From<tidelog_client::Error> for Refusal {
                 Self::Cluster(format!("{error}; {STALE_FILE_ADVICE}"))
             }
             error => Self::Cluster(error.to_string()),
+        }
+    }
+}
+
+impl From<SealError> for Refusal {
+    fn from(error: SealError) -> Self {
+        match error {
+            SealError::Size(_) => Self::TooLargeToSeal,
+            SealError::Unowned(_) => Self::Invalid(format!("{error}; name the payee with `to`")),
+            SealError::NoParty(_) | SealError::LacksKey { .. } => {
+                Self::LacksViewKey(error.to_string())
+            }
         }
     }
 }

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::Message;
 use tidelog_chain::Request;
-use tidelog_core::{Envelope, PaymentError, Timestamp};
+use tidelog_core::{Envelope, PaymentError, Rules, SealError, Timestamp};
 use tidelog_listener::grpc::{count, decode};
 
 use crate::{Refusal, api};
@@ -15,9 +15,10 @@ use crate::{Refusal, api};
 pub(crate) const REQUEST_BYTES: usize = 4 << 20;
 /// More than fit in those bytes if each has a hundred.
 pub(crate) const REQUEST_PAYMENTS: usize = 50_000;
-/// The numbers of `SubmitRequest.payments` and `Payment.topics` in the schema.
+/// The numbers of `SubmitRequest.payments`, `Payment.topics` and `Payment.to` in the schema.
 const PAYMENTS_FIELD: u32 = 1;
 const TOPICS_FIELD: u32 = 3;
+const TO_FIELD: u32 = 5;
 
 /// A `SubmitRequest` whose payments are still encoded.
 #[derive(Message)]
@@ -38,7 +39,7 @@ pub fn payments(
 }
 
 fn payment(encoded: Bytes) -> Result<api::Payment, Refusal> {
-    check_topic_count(count(&encoded, TOPICS_FIELD)?)?;
+    check_topic_count(count(&encoded, TOPICS_FIELD)? + count(&encoded, TO_FIELD)?)?;
     Ok(decode(encoded)?)
 }
 
@@ -49,17 +50,29 @@ fn check_topic_count(count: usize) -> Result<(), Refusal> {
 }
 
 /// Checks the topics and data that an application gives, and puts them in an envelope.
-pub(crate) fn draft(
+pub(crate) fn draft<'a>(
     key: &str,
-    topics: &[String],
+    topics: impl Iterator<Item = &'a String> + Clone,
     data: &[u8],
     not_after: Option<Timestamp>,
 ) -> Result<Request, Refusal> {
-    check_topic_count(topics.len())?;
+    check_topic_count(topics.clone().count())?;
     if data.is_empty() {
         return Err(Refusal::Invalid("a payment must have at least one byte of data".into()));
     }
     request(Envelope::payment_by(not_after, key.as_bytes(), topics, data))
+}
+
+/// Succeeds if the charter's `rules` let `request` be paid. That is asked only of a new key, since a
+/// retry must get its answer whatever has changed since.
+pub(crate) fn check_new(rules: &Rules, request: &Request) -> Result<(), Refusal> {
+    if rules.leader_views == 0 && request.envelope().not_after().is_some() {
+        return Err(Refusal::NoDeadlines);
+    }
+    if !rules.parties.is_empty() {
+        SealError::check(&rules.parties, request.envelope())?;
+    }
+    Ok(())
 }
 
 /// The request to pay what an earlier outbox has under its key, by the deadline of this `retry`.

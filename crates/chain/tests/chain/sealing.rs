@@ -102,6 +102,19 @@ fn a_restart_under_a_later_charter_makes_a_batch_again_as_it_was_sealed() {
 }
 
 #[test]
+fn a_writer_that_was_stopped_when_parties_were_listed_signs_nothing_in_the_clear() {
+    let mut world = World::new();
+    let mut copy = world.start(config(0));
+    world.pay(&mut copy, "first");
+    world.log.change_parties();
+    copy.restart(world.now);
+    copy.pay(world.now, "k", "secret");
+    assert_eq!(copy.payer.unanswered(), 0);
+    world.run_until(&mut copy, |it| it.is_saved("k"));
+    assert!(!has_sent(&copy, "secret"));
+}
+
+#[test]
 fn a_copy_without_the_present_view_key_signs_nothing_until_it_is_given_that() {
     let mut world = sealed_world();
     let mut copy = world.start(holding([1]));

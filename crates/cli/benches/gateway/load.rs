@@ -45,7 +45,7 @@ impl Load {
     /// The busiest topic has 79 times as many as the quietest.
     fn payment(&self, number: usize) -> Payment {
         let topics = vec![format!("firm-{}", (scrambled(number) % TOPICS.pow(2)).isqrt())];
-        Payment { key: key(number), data: self.data(number), topics, not_after_ms: 0 }
+        Payment { key: key(number), data: self.data(number), topics, ..Payment::default() }
     }
 
     /// The payments of each request once that is due, and when it was.

@@ -247,6 +247,7 @@ impl Payer {
 
     fn request(&self, envelope: &Envelope) -> Payment {
         Payment {
+            to: Vec::new(),
             key: key(envelope).into(),
             data: envelope.data(),
             topics: self.topics.clone(),

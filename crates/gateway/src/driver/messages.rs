@@ -95,6 +95,8 @@ pub struct State {
     pub is_struck_off: bool,
     /// What the nodes say while none lets it submit. It would not hear of such a charter then.
     pub denial: Option<Refusal>,
+    /// Which view key it needs and lacks, in words.
+    pub lacks_view_key: Option<String>,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
     pub lacks_earlier_for: Option<Duration>,
     /// The same for batches that a folder from before protocol 5 lacks, and has no room for.
@@ -136,6 +138,7 @@ impl State {
     pub fn ignorance(&self) -> Option<Refusal> {
         let minutes = |left: Duration| left.as_secs().div_ceil(60).max(1);
         match (self.role, self.lacks_batches_for) {
+            _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
             (Role::Starting, Some(left)) => Some(Refusal::LacksBatches(minutes(left))),
             (Role::Starting, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
             (Role::Starting, _) => Some(Refusal::Starting(self.next_slot)),
@@ -163,6 +166,7 @@ impl State {
         match self.role {
             Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
+            _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
             _ => self.denial.clone().or_else(|| {
                 let (lead, own) = (self.clock_lead?, wall_clock());
                 Some(Refusal::ClockAhead { own, validators: own.minus(lead) })

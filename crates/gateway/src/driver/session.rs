@@ -24,7 +24,7 @@ use crate::earlier::Import;
 use crate::folder::{Folder, Owner};
 use crate::metrics::Metrics;
 use crate::queue::{Application, Load, Queue, Room};
-use crate::{Error, Refusal};
+use crate::{Error, Refusal, request};
 
 /// How often it does what no event asks for.
 const TICK: Duration = Duration::from_millis(250);
@@ -66,6 +66,8 @@ pub struct Session {
     resizes: usize,
     /// The epoch of the last change of parties that it knows.
     parties: u64,
+    /// Why the files of view keys could not be read, when one was last looked for.
+    view_key_trouble: Option<String>,
     fails_over: bool,
     metrics: Metrics,
     pending_limit: u64,
@@ -106,6 +108,7 @@ impl Session {
             epoch: known.epoch(),
             resizes: config.cluster.sizes().changes(),
             parties: config.cluster.rules().parties.changed_in(),
+            view_key_trouble: None,
             fails_over: config.validators.len() > 1,
             queue: Queue::new(config.deadline),
             payer: Payer::new(now, config, history, backlog),
@@ -217,7 +220,15 @@ impl Session {
                 cluster.charter().signers().clone(),
                 self.client.chains().candidates(),
             );
+            self.look_for_view_key();
         }
+    }
+
+    /// Reads the files of view keys again if the machine lacks one, so that a rotation needs no restart.
+    fn look_for_view_key(&mut self) {
+        let reload = |_| self.client.view_keys().reload(&self.client.cluster()).err();
+        self.view_key_trouble =
+            self.payer.lacks_view_key().and_then(reload).map(|it| it.to_string());
     }
 
     fn follow_import(&mut self) {
@@ -293,7 +304,7 @@ impl Session {
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
         let (mut answers, mut waiters, mut taken, mut contested) =
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
-        let checks_times = self.client.cluster().charter().signers().rules().leader_views > 0;
+        let charter = self.client.cluster().charter().signers().clone();
         sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
         for (place, request) in requests.iter().enumerate() {
             if request.envelope().is_cancellation() {
@@ -315,12 +326,10 @@ impl Session {
                         let why = "the gateway has read the log while this request waited";
                         return Ok(Err(Refusal::Interrupted(why.into())));
                     }
-                    (Ok(None), None)
-                        if !checks_times && request.envelope().not_after().is_some() =>
-                    {
-                        Some(Err(Refusal::NoDeadlines))
+                    (Ok(None), None) => {
+                        let refusal = request::check_new(charter.rules(), request).err();
+                        refusal.or((taken >= most).then_some(Refusal::Overloaded)).map(Err)
                     }
-                    (Ok(None), None) if taken >= most => Some(Err(Refusal::Overloaded)),
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
                     (found, _) => found.transpose(),
                 };
@@ -475,6 +484,7 @@ impl Session {
     fn tick(&mut self, now: Duration) -> Result<(), Error> {
         self.ticked_at = now;
         self.follow_charters();
+        self.look_for_view_key();
         self.waiting.prune();
         self.folder.sync_pending();
         for thread in self.merges.extract_if(.., |it| it.is_finished()) {
@@ -518,6 +528,10 @@ impl Session {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             denial: self.denial.borrow().clone(),
+            lacks_view_key: self.payer.lacks_view_key().map(|lack| match &self.view_key_trouble {
+                Some(trouble) => format!("{lack} ({trouble})"),
+                None => lack.to_string(),
+            }),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
             lacks_batches_for: self.payer.lacks_batches_for(),
             awaits_beats: self.payer.awaits_beats() || self.folder.awaits_beats(),

@@ -33,7 +33,7 @@ use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
 use crate::driver::Sequence;
-use crate::payments::Status;
+use crate::payments::{Payments, Status};
 use crate::reads::{self, Cursor, Page};
 use crate::rights::Right;
 
@@ -106,7 +106,8 @@ async fn get_transaction(
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
-    transaction(&permit, &shared.payments_of(&permit)?.status(&key).await?)
+    let payments = &shared.payments_of(&permit)?;
+    transaction(payments, &permit, &payments.status(&key).await?)
 }
 
 async fn cancel_transaction(
@@ -117,10 +118,11 @@ async fn cancel_transaction(
     require(&permit, Right::Pay)?;
     check_cluster(&shared, &call)?;
     let api::TransactionRequest { key } = only_message(permit.messages(call.into_body())).await?;
-    transaction(&permit, &shared.payments_of(&permit)?.cancel(&key).await?)
+    let payments = &shared.payments_of(&permit)?;
+    transaction(payments, &permit, &payments.cancel(&key).await?)
 }
 
-fn transaction(permit: &Permit, status: &Status) -> Result<Response, Failed> {
+fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<Response, Failed> {
     status.receipt().map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
     let outcome = match status {
         Status::Pending => without_position(api::State::Pending, String::new()),
@@ -133,6 +135,7 @@ fn transaction(permit: &Permit, status: &Status) -> Result<Response, Failed> {
         receipt: status.receipt().map(json).unwrap_or_default(),
         time: status.time().unwrap_or_default(),
         not_after: status.not_after().unwrap_or_default(),
+        readers: status.readers(&payments.readers),
     }))
 }
 

@@ -26,7 +26,7 @@ use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::key_header::idempotency_key;
-use crate::payments::{Reason, Status, Wait};
+use crate::payments::{Payments, Reason, Status, Wait};
 use crate::reads::{self, Page};
 use crate::rights::Right;
 
@@ -79,12 +79,14 @@ struct Transaction<'a> {
     time: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     not_after: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    readers: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
 
 impl<'a> Transaction<'a> {
-    fn new(permit: &Permit, status: &'a Status) -> Result<Self, Refusal> {
+    fn new(payments: &Payments, permit: &Permit, status: &'a Status) -> Result<Self, Refusal> {
         let (state, position, reason) = match status {
             Status::Pending => ("pending", None, None),
             Status::Saved(receipt) => ("saved", Some(receipt.position()), None),
@@ -92,7 +94,8 @@ impl<'a> Transaction<'a> {
         };
         let (time, not_after, receipt) = (status.time(), status.not_after(), status.receipt());
         receipt.map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
-        Ok(Self { state: Some(state), position, reason, time, not_after, receipt })
+        let readers = status.readers(&payments.readers);
+        Ok(Self { state: Some(state), position, reason, time, not_after, readers, receipt })
     }
 }
 
@@ -137,8 +140,9 @@ async fn submit(
     let (data, room) = receive(body, &permit.role().bodies).await?;
     let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
-    let topics = Parameters::new(query, &["topic"])?.all("topic");
-    let draft = payments.draft(&key, &topics, &data, not_after(&headers)?)?;
+    let query = Parameters::new(query, &["to", "topic"])?;
+    let (to, topics) = (query.all("to"), query.all("topic"));
+    let draft = payments.draft(&key, (&to, &topics), &data, not_after(&headers)?)?;
     drop((data, headers));
 
     let pay = async {
@@ -147,7 +151,7 @@ async fn submit(
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         let status = payments.status_after(&key, outcome).await?;
         // It has its outcome, so the refusal must not say that nothing was done.
-        let answer = Transaction::new(&permit, &status).map_err(|_| Refusal::Timeout)?;
+        let answer = Transaction::new(payments, &permit, &status).map_err(|_| Refusal::Timeout)?;
         match status {
             Status::Pending => Err(Refusal::Timeout),
             Status::Saved(_) => Ok(Json(Transaction { state: None, ..answer }).into_response()),
@@ -219,7 +223,7 @@ async fn transaction(
         _ => timeout(TIMEOUT, payments.status(key)).await,
     };
     let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
-    Ok(Json(Transaction::new(permit, &status.map_err(too_slow)??)?).into_response())
+    Ok(Json(Transaction::new(payments, permit, &status.map_err(too_slow)??)?).into_response())
 }
 
 /// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.

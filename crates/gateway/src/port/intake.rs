@@ -187,7 +187,7 @@ impl Drafter<'_> {
     }
 
     fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
-        let api::Payment { key, data, topics, not_after_ms } = payment;
+        let api::Payment { key, data, topics, not_after_ms, to } = payment;
         let not_after = Timestamp::try_from(*not_after_ms)
             .map_err(|why| Refusal::Invalid(format!("`not_after_ms`: {why}")))?
             .known();
@@ -195,7 +195,7 @@ impl Drafter<'_> {
             let problem = "a payment in a list can have no deadline; send it with Submit";
             return Err(Refusal::Invalid(problem.into()));
         }
-        let draft = self.payments.draft(key, topics, data, not_after)?;
+        let draft = self.payments.draft(key, (to, topics), data, not_after)?;
         if self.is_in_order && self.has_refused {
             return Err(Refusal::Skipped);
         }
@@ -246,7 +246,10 @@ fn response(outcomes: impl Iterator<Item = api::Outcome>) -> api::SubmitResponse
 
 fn refused(refusal: &Refusal) -> api::Outcome {
     let state = match refusal {
-        Refusal::Invalid(_) | Refusal::TooLarge | Refusal::NoDeadlines => State::Invalid,
+        Refusal::Invalid(_)
+        | Refusal::TooLarge
+        | Refusal::TooLargeToSeal
+        | Refusal::NoDeadlines => State::Invalid,
         Refusal::Conflict => State::Conflict,
         _ => State::Unavailable,
     };

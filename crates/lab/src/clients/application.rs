@@ -298,6 +298,7 @@ fn payments(
         topics: traffic.topic(arrival.label).map(topic_name).into_iter().collect(),
         data,
         not_after_ms: deadline_of(first_deadline, arrival).map_or(0, Timestamp::millis),
+        to: Vec::new(),
     };
     traffic.make(arrivals).into_iter().zip(arrivals).map(payment).collect()
 }

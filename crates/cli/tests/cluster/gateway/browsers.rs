@@ -10,8 +10,7 @@ use crate::harness::Cluster;
 async fn a_web_page_neither_pays_nor_reads_through_a_gateway_without_a_token() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
-    let payment =
-        Payment { key: "web".into(), data: "pay mallory".into(), topics: vec![], not_after_ms: 0 };
+    let payment = Payment { key: "web".into(), data: "pay mallory".into(), ..Payment::default() };
     let message = SubmitRequest { payments: vec![payment] }.encode_to_vec();
     let framed = [&[0][..], &(message.len() as u32).to_be_bytes(), &message].concat();
     let submit = format!("{}/tidelog.gateway.v1.Gateway/Submit", app.address);

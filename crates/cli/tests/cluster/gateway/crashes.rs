@@ -45,8 +45,7 @@ async fn stream_all(app: &App, keys: &[String]) -> Vec<Option<Position>> {
     let payment = |key: &String| Payment {
         key: key.clone(),
         data: data_of(key).into(),
-        topics: vec![],
-        not_after_ms: 0,
+        ..Payment::default()
     };
     let request = |keys: &[String]| SubmitRequest { payments: keys.iter().map(payment).collect() };
     let (requests, start) = (Vec::from_iter(keys.chunks(50).map(request)), Instant::now());

@@ -115,12 +115,8 @@ async fn a_batch_in_the_place_of_a_lost_one_changes_no_receipt() {
 /// Pays tiny payments until the gateway takes no more.
 async fn fill(app: &App) {
     for round in 0.. {
-        let tiny = |it| Payment {
-            key: format!("{round}.{it}"),
-            data: "1".into(),
-            topics: vec![],
-            not_after_ms: 0,
-        };
+        let tiny =
+            |it| Payment { key: format!("{round}.{it}"), data: "1".into(), ..Payment::default() };
         let request = SubmitRequest { payments: (0..20_000).map(tiny).collect() };
         let responses = app.grpc().submit(stream::iter([request])).await.unwrap().into_inner();
         let outcomes = responses.map_ok(|it| it.outcomes).try_concat().await.unwrap();

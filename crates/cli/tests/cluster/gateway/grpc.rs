@@ -19,7 +19,7 @@ pub fn payment(key: &str, data: &str) -> Payment {
         key: key.into(),
         data: data.to_owned().into(),
         topics: vec![format!("to {data}")],
-        not_after_ms: 0,
+        ..Payment::default()
     }
 }
 
@@ -80,7 +80,7 @@ async fn a_stream_that_outruns_the_cluster_is_held_back_and_loses_nothing() {
     let requests = stream::iter(0..OFFERED).map(move |number| {
         counter.fetch_add(1, Relaxed);
         let (key, data) = (number.to_string(), vec![b'x'; 100_000].into());
-        SubmitRequest { payments: vec![Payment { key, data, topics: vec![], not_after_ms: 0 }] }
+        SubmitRequest { payments: vec![Payment { key, data, ..Payment::default() }] }
     });
     let mut responses = app.grpc().submit(requests).await.unwrap().into_inner();
     app.state("19").await;
@@ -108,9 +108,7 @@ async fn a_stream_of_very_many_tiny_requests_is_held_back() {
     let requests = stream::iter(0..OFFERED).then(move |number| {
         counter.send_replace(number);
         let (key, data) = (number.to_string(), vec![b'x'; 20].into());
-        let request = SubmitRequest {
-            payments: vec![Payment { key, data, topics: vec![], not_after_ms: 0 }],
-        };
+        let request = SubmitRequest { payments: vec![Payment { key, data, ..Payment::default() }] };
         async { (tokio::task::yield_now().await, request).1 }
     });
     let responses = app.grpc().submit(requests).await;

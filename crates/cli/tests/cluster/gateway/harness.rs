@@ -11,8 +11,8 @@ use base64::engine::general_purpose::STANDARD;
 use reqwest::RequestBuilder;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use serde_json::Value;
-use tidelog_client::{Client, Options, Read};
-use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, SlotTime, ValidatorId};
+use tidelog_client::{Client, Options, Read, Reason};
+use tidelog_core::{Committee, Envelope, Meaning, Position, Receipt, Slot, ValidatorId};
 use tidelog_gateway::api::gateway_client::GatewayClient;
 use tidelog_node::port::Tamper;
 use tidelog_node::{Config, Hooks};
@@ -256,12 +256,13 @@ pub fn committee(cluster: &Cluster) -> std::sync::Arc<Committee> {
     cluster_file(cluster).committee
 }
 
-/// A client that uses validator `node` alone.
+/// A client that uses validator `node` alone, and has the view keys of all payers of `tidelog dev`.
 pub fn direct(cluster: &Cluster, node: u16) -> Client {
     let options = Options {
         home: ValidatorId(node),
         failover: false,
         timeout: TIMEOUT,
+        view_key_files: vec![cluster.path(".tidelog/view.keys")],
         ..Options::default()
     };
     Client::of(cluster_file(cluster), options).unwrap()
@@ -272,18 +273,31 @@ pub fn proven(committee: &Committee, answer: &Value) -> Envelope {
     let receipt: Receipt = serde_json::from_value(answer["receipt"].clone()).unwrap();
     receipt.verify(committee).unwrap();
     assert_eq!(receipt.position(), position(answer));
-    match Meaning::of(receipt.kind(), SlotTime::Unknown, &receipt.transaction) {
-        Some(Meaning::Payment(_, envelope)) => envelope,
+    match receipt.disclosed(&committee.id()) {
+        Ok(Meaning::Payment(_, envelope)) => envelope,
         other => panic!("no payment: {other:?}"),
     }
 }
 
 /// For each key in the current log of `node`, where it is paid, or `None` if it is cancelled. No key may count twice.
 pub async fn counted(cluster: &Cluster, node: u16) -> BTreeMap<String, Option<Position>> {
-    let mut reader = direct(cluster, node).read(Read { current: true, ..Read::default() });
+    let client = direct(cluster, node);
+    let mut reader = client.read(Read { current: true, ..Read::default() });
     let mut found = BTreeMap::new();
     while let Some(page) = reader.next().await {
+        let known = client.cluster();
+        let mut opener = client.view_keys().opener(&known);
         for (position, _, meaning) in page.unwrap().meanings() {
+            let meaning = match meaning {
+                Meaning::Sealed(account, sealed, effect) => {
+                    match opener.open(position, account, &sealed).unwrap() {
+                        Ok(opened) => effect.meaning(account, opened.envelope),
+                        Err(Reason::Broken) => continue,
+                        Err(Reason::Foreign) => panic!("the test lacks the key of {position}"),
+                    }
+                }
+                clear => clear,
+            };
             let (envelope, position) = match meaning {
                 Meaning::Payment(_, envelope) => (envelope, Some(position)),
                 Meaning::Cancellation(_, envelope) | Meaning::Expired(_, envelope) => {

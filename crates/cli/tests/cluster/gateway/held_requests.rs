@@ -18,8 +18,7 @@ async fn a_stream_ends_when_a_starting_or_busy_gateway_cannot_take_its_request()
         let large = |key: &&str| Payment {
             key: key.to_string(),
             data: vec![b'x'; 600_000].into(),
-            topics: vec![],
-            not_after_ms: 0,
+            ..Payment::default()
         };
         SubmitRequest { payments: keys.iter().map(large).collect() }
     };

@@ -27,8 +27,7 @@ fn header_of(key: &str) -> String {
 }
 
 async fn pay_by_grpc(app: &App, key: &str) -> Outcome {
-    let payments =
-        vec![Payment { key: key.into(), data: "10".into(), topics: vec![], not_after_ms: 0 }];
+    let payments = vec![Payment { key: key.into(), data: "10".into(), ..Payment::default() }];
     let responses = app.grpc().submit(stream::iter([SubmitRequest { payments }])).await;
     responses.unwrap().into_inner().message().await.unwrap().unwrap().outcomes.remove(0)
 }

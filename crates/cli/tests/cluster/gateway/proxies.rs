@@ -39,12 +39,8 @@ async fn payments_pass_one_that_is_too_large_and_that_is_paid_in_order_once_it_f
         let (cluster, limit) = (Cluster::running(4), Arc::new(AtomicU64::new(200_000)));
         let url = proxy(cluster.client_port(0), limit.clone()).await;
         let (mut gateway, app) = start(&cluster, &["--via", &url]);
-        let large = Payment {
-            key: "large".into(),
-            data: vec![b'x'; 600_000].into(),
-            topics: vec![],
-            not_after_ms: 0,
-        };
+        let large =
+            Payment { key: "large".into(), data: vec![b'x'; 600_000].into(), ..Payment::default() };
         let list = SubmitRequest { payments: vec![large, payment("next", "10")] };
         let call = app.grpc().submit_in_order(stream::iter([list])).await.unwrap();
         app.state("next").await;

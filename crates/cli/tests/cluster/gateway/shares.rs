@@ -39,8 +39,7 @@ async fn questions_about_many_keys_at_once_hold_few_batches() {
     let (gateway, app) = start(&cluster, &[]);
     for batch in 0..BATCHES {
         let data = vec![b'x'; 700_000].into();
-        let filler =
-            Payment { key: format!("filler {batch}"), data, topics: vec![], not_after_ms: 0 };
+        let filler = Payment { key: format!("filler {batch}"), data, ..Payment::default() };
         let payments = vec![payment(&batch.to_string(), "10"), filler];
         assert_eq!(states(&app, [payments]).await, [[State::Saved; 2]]);
     }

@@ -145,9 +145,13 @@ async fn empty_payments_and_topics_take_no_more_memory_than_is_stated() {
     };
 
     let topics = vec![String::new(); 2_000_000];
-    let mut responses =
-        submit(vec![vec![Payment { key: "1".into(), data: "1".into(), topics, not_after_ms: 0 }]])
-            .await;
+    let mut responses = submit(vec![vec![Payment {
+        key: "1".into(),
+        data: "1".into(),
+        topics,
+        ..Payment::default()
+    }]])
+    .await;
     assert_eq!(responses.message().await.unwrap().unwrap().outcomes[0].state(), State::Invalid);
     let too_many = submit(vec![vec![Payment::default(); 2_000_000]]).await.message().await;
     let grown = peak_mb(&gateway) - at_rest;
@@ -159,8 +163,7 @@ async fn empty_payments_and_topics_take_no_more_memory_than_is_stated() {
 async fn a_stream_that_is_half_closed_keeps_its_place_until_it_is_answered() {
     let (_cluster, _gateway, app) = start_alone(&[]).await;
     let submit = async |key: usize| {
-        let payment =
-            Payment { key: key.to_string(), data: "1".into(), topics: vec![], not_after_ms: 0 };
+        let payment = Payment { key: key.to_string(), data: "1".into(), ..Payment::default() };
         app.grpc().submit(stream::iter([SubmitRequest { payments: vec![payment] }])).await
     };
     let mut waiting = Vec::new();
