@@ -193,6 +193,9 @@ pub struct Step {
     /// How long its votes on batches may wait, so that they share a sync with later steps. If they do, further offers
     /// and certificates may wait with them.
     pub vote_delay: Duration,
+    /// The bytes a second that the votes on its offers have shown of the uplink, for the mesh's
+    /// estimate (rule D1).
+    pub shown_uplink: Option<f64>,
 }
 
 /// One change to the disk.

@@ -299,6 +299,14 @@ impl Pacing {
         }
     }
 
+    /// Bursts of chunks have passed the uplink at this `rate`, behind a queue too brief for stamps.
+    /// A link that is kept full shows its queue to those too. So a false rate, which late voters can
+    /// bring about, never takes the estimate down to what is being delivered.
+    pub fn on_burst(&mut self, rate: f64) {
+        let least = (self.up.delivered.per_second / BURSTS_SHARE).max(CAPACITIES.0);
+        self.up.capacity.rate = self.up.capacity.rate.min(rate.max(least));
+    }
+
     /// Queues an answer. The caller bounds how many wait for one peer.
     pub fn upload(&mut self, to: NodeId, upload: Upload) {
         self.uploads.add(to, upload);

@@ -52,7 +52,9 @@ pub const USED_UP: f64 = 0.8;
 pub const UNTESTED: f64 = 200.0 * MBPS;
 /// That of an uplink is at least this many times its votes and chunks. Offers leave at the estimate, so a busy lane
 /// would otherwise always look full.
-pub const HEADROOM: f64 = 2.0;
+pub const HEADROOM: f64 = 3.0;
+/// What bursts of chunks show lowers an estimate only until the link delivers this share of it.
+pub const BURSTS_SHARE: f64 = 0.7;
 /// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.
 pub const SEATLESS_DOWNLINK: f64 = 1000.0 * MBPS;
 /// Such a node takes no shorter delay for a queue. Its own busy processors delay every path alike, and a link that

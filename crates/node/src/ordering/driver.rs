@@ -139,6 +139,7 @@ impl Driver {
                 self.next_summary = Duration::ZERO;
             }
             trace::step(&step);
+            step.shown_uplink.into_iter().for_each(|rate| self.mesh.on_burst(rate));
             let wake = self.orderer.deadline().min(self.summarise());
             let has_time = !step.vote_delay.is_zero();
             let held_until = self.committer.carry_out(self.start.elapsed(), step).await?;

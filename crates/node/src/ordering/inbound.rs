@@ -13,15 +13,12 @@ use super::outlet::channel_of;
 /// No availability certificate is longer, and decoding no more than this costs the mesh's thread little.
 const CERTIFICATE_BYTES: usize = 600;
 
-/// An echo is shorter than this, and any offer longer. It must not wait, since its sender times the answer.
-const ECHO_BYTES: usize = 32;
-
 /// Picks the offers and the availability certificates.
 pub(super) fn dispersal(epoch: u64) -> Filter {
     Box::new(move |event| {
         let Event::Message { channel, bytes, .. } = event else { return false };
         let is_certificate = |it| matches!(it, Message::Dispersal(DispersalMessage::Certified(_)));
-        (*channel == Channel::Chunks && bytes.len() > ECHO_BYTES)
+        *channel == Channel::Chunks
             || (bytes.len() <= CERTIFICATE_BYTES
                 && Message::from_wire(bytes, epoch).is_ok_and(is_certificate))
     })

@@ -220,10 +220,6 @@ impl Orderer {
         match message {
             LinkMessage::Ping(nonce, report) => {
                 self.policy.on_report(from, report);
-                self.on_link_message(from, LinkMessage::Echo(nonce));
-            }
-            LinkMessage::Padding(_) => {}
-            LinkMessage::Echo(nonce) => {
                 if self.cx.admits(from, 1) {
                     let clock = self.cx.clock.report(self.cx.now());
                     self.cx.send_now([from], LinkMessage::Pong { nonce, clock })
@@ -363,14 +359,6 @@ impl Orderer {
                 cx.send_now(cx.thresholds().validators(), message);
             }
         }
-        if let Some(padding) = policy.padding(&mut cx.env) {
-            let peers = padding.to.iter().map(|(peer, _)| *peer);
-            cx.send_now(peers, LinkMessage::Padding(vec![0; padding.bytes].into()));
-            padding
-                .to
-                .into_iter()
-                .for_each(|(peer, nonce)| cx.send_now([peer], LinkMessage::Echo(nonce)));
-        }
         if !busy {
             self.unstalled_at = cx.now();
         }
@@ -497,7 +485,8 @@ impl Ordering for Orderer {
         }
         let vote_delay =
             if self.agreement.lacks_a_tip() { Duration::ZERO } else { self.policy.vote_delay() };
-        Step { stamp, entered, vote_delay, ..self.cx.take_step() }
+        let shown_uplink = self.policy.shown_uplink(&self.cx.env);
+        Step { stamp, entered, vote_delay, shown_uplink, ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {

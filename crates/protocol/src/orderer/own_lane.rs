@@ -128,7 +128,7 @@ impl OwnLane<'_> {
             bytes: bytes.min(largest_bytes as usize) as u32,
             count: count.min(largest_count) as u32,
             bytes_per_s: self.policy.advised_rate(&self.cx.env, stream),
-            is_crowded: self.policy.is_crowded(&self.cx.env),
+            is_crowded: false,
             largest_bytes,
             block: self.ledger.head().block.number,
         };

@@ -19,7 +19,7 @@ use tidelog_core::{BatchId, FullBlock, Header, Height};
 use super::links::Links;
 use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
 use super::parameters::ordering::batch_timer::*;
-use super::parameters::ordering::offers::FIRST_RATE;
+use super::parameters::ordering::uplink::FIRST_RATE;
 use super::tuning::{Tuning, duration};
 use crate::env::Env;
 use crate::rate_limiter::{QuotaLimiter, batches_per_s};

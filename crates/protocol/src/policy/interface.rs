@@ -16,12 +16,9 @@ use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
 use super::early_tips::EarlyTips;
 use super::hidden_decisions::HiddenDecisions;
-use super::idle_link::IdleLink;
 use super::leader_election::LeaderElection;
-use super::link_test::{LinkTest, Padding};
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
-use super::parameters::ordering::link_test::LEAST_LOG_RATE;
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
@@ -43,8 +40,6 @@ pub(crate) struct Policy {
     turns: Turns,
     pub ticker: Ticker,
     offers: Offers,
-    idle_link: IdleLink,
-    link_test: LinkTest,
     view_timer: ViewTimer,
     unordered: Unordered,
     complaints: Complaints,
@@ -77,8 +72,6 @@ impl Policy {
             turns: Turns::default(),
             ticker: Ticker::default(),
             offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
-            idle_link: IdleLink::default(),
-            link_test: LinkTest::default(),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             complaints: Complaints::new(env),
@@ -98,7 +91,7 @@ impl Policy {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
         (self.links, self.turns) = (old.links, old.turns);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
-        (self.offers.uplink, self.idle_link) = (old.offers.uplink, old.idle_link);
+        self.offers.uplink = old.offers.uplink;
         self.links.on_epoch(env);
         self.offers.peers.doubt(changed);
         self.batch_timer.on_epoch(env);
@@ -128,16 +121,10 @@ impl Policy {
         [uplink, downlink]: [f64; 2],
         downlinks: &[Option<f64>],
     ) {
-        if let Some(shown) = self.link_test.take_result(env.now) {
-            tracing::debug!(mbps = (shown / 125e3) as u64, "tested the uplink");
-            self.idle_link.on_test(shown);
-        }
-        let tested = uplink.min(self.offers.bursts.rate(env.now));
-        self.idle_link.on_estimate(env.now, tested.min(downlink));
-        // Whoever does not lead yet has not tested its uplink either.
-        self.links.on_uplink_rate(env, self.idle_link.rate);
-        self.offers.uplink.set_rate(uplink);
-        self.batch_timer.uplink = tested;
+        // Whoever does not lead yet has not tested its uplink, so its downlink stands in for that.
+        self.links.on_link_rate(env, uplink.min(downlink));
+        self.offers.uplink.pace.set_rate(uplink);
+        self.batch_timer.uplink = uplink;
         self.offers.peers.on_downlinks(downlinks);
     }
 
@@ -162,20 +149,13 @@ impl Policy {
 
     /// Returns how long the answer has taken, if it is one to a recent ping.
     pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
-        self.link_test.on_pong(env.now, from, nonce);
         self.links.on_pong(env, from, nonce)
     }
 
-    /// The padding to send now, if the uplink is due for a test. Batches and proposals do not wait behind one.
-    pub fn padding(&mut self, env: &mut Env) -> Option<Padding> {
-        let log_rate = self.offers.peers.chunk_rate(env.now) * env.thresholds.k as f64;
-        let is_idle =
-            self.turns.busy() == 0 && self.leaders.as_ref().is_some_and(|it| !it.contains(env.me));
-        (is_idle && log_rate >= LEAST_LOG_RATE && self.tuning.test_link != Some(false))
-            .then_some(())?;
-        // What late votes once showed says nothing of the next sender's batches.
-        self.batch_limit = BatchLimit::default();
-        self.link_test.begin(env, &self.links, self.idle_link.rate)
+    /// The bytes a second that the uplink has just shown behind a queue, for the mesh's estimate.
+    pub fn shown_uplink(&mut self, env: &Env) -> Option<f64> {
+        let shown = self.offers.bursts.take_rate(env.now, self.vote_delay());
+        shown.filter(|_| self.tuning.pace_bursts != Some(false))
     }
 }
 
@@ -187,12 +167,12 @@ impl Policy {
 
     /// How many submitted bytes may wait for a batch.
     pub fn queue_bytes(&self, env: &Env) -> usize {
-        self.batch_limit.queue_bytes(env, &self.offers.uplink)
+        self.batch_limit.queue_bytes(env, &self.offers.uplink.pace)
     }
 
     /// How long a submission may wait for a batch, while `queued` bytes do.
     pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
-        let full = self.batch_limit.batch_bytes(env, &self.offers.uplink);
+        let full = self.batch_limit.batch_bytes(env, &self.offers.uplink.pace);
         let others =
             self.batch_timer.shared_interval(env, &self.links) * (self.turns.one_in(None) - 1);
         self.batch_timer.longest_wait(env, &self.links, queued, full) + others
@@ -227,7 +207,7 @@ impl Policy {
         own: Option<usize>,
         streams: impl Iterator<Item = StreamId>,
     ) -> Option<Turn> {
-        let limit = self.batch_limit.batch_bytes(env, &self.offers.uplink);
+        let limit = self.batch_limit.batch_bytes(env, &self.offers.uplink.pace);
         let own = own.filter(|queued| self.batch_timer.is_due(env, &self.links, *queued, limit));
         let waiting = BTreeSet::from_iter(streams.map(Some).chain(own.map(|_| None)));
         let Some(stream) = self.turns.next(env.now, &waiting)? else {
@@ -255,25 +235,15 @@ impl Policy {
 
     /// The bytes and the transactions that a signed batch should have at most. Neither is 0.
     pub fn advised_size(&self, env: &Env) -> (usize, u64) {
-        self.batch_limit.advised(env, &self.offers.uplink)
+        self.batch_limit.advised(env, &self.offers.uplink.pace)
     }
 
     /// The bytes a second that `stream` could have of what the lane can carry. A stall does not lower them.
     pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
-        // A rate that is too low would drive a busy stream away, and only keeps a new one from coming.
-        let link = self.offers.uplink_rate().min(match self.turns.busy() {
-            0 => self.idle_link.rate,
-            _ if self.turns.is_busy(Some(stream)) => f64::INFINITY,
-            _ => self.offers.bursts.rate(env.now),
-        });
+        let link = self.offers.uplink.rate();
         let one_in = self.turns.one_in(Some(stream));
         let rate = lane_rate(env, link, self.advised_interval(env, stream) / one_in);
         self.turns.rate_for(env.now, Some(stream), rate) as u64
-    }
-
-    /// Whether the lane's senders would do better at one with more room.
-    pub fn is_crowded(&self, env: &Env) -> bool {
-        self.tuning.report_crowding != Some(false) && self.offers.crowding.lasts(env.now)
     }
 
     /// The time from one turn of `stream` to its next.
@@ -303,9 +273,7 @@ impl Policy {
 
     pub fn on_vote(&mut self, env: &Env, voter: ValidatorId, id: BatchId) {
         self.offers.peers.on_vote(env, &self.links, voter, id);
-        if self.tuning.pace_bursts != Some(false) {
-            self.offers.bursts.on_vote(env.now, id, voter, self.links.round_trip(voter));
-        }
+        self.offers.bursts.on_vote(env.now, id, voter, self.links.round_trip(voter));
     }
 
     /// The batches for which to ask everybody again now.

@@ -22,10 +22,9 @@ pub(super) struct Links {
     pings: VecDeque<(u64, Duration)>,
     quorum_round_trip: Duration,
     usual_quorum_round_trip: Duration,
-    /// The shortest that any ping has ever taken.
-    pub least_round_trip: Duration,
-    /// How long its uplink takes for what a leader sends about one block.
+    /// How long its link takes for what a leader sends about one block, as of `rated_at`.
     leader_send_time: Duration,
+    rated_at: Duration,
     next_ping: Duration,
     busy_until: Duration,
     /// The same, going only by the ordered batches that are no ticks.
@@ -66,8 +65,8 @@ impl Links {
             pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
             usual_quorum_round_trip: Duration::ZERO,
-            least_round_trip: LONGEST_DELAY,
             leader_send_time: Duration::ZERO,
+            rated_at: env.now,
             next_ping: env.now,
             worked_until: Duration::ZERO,
             busy_until: env.now + PING_WHILE_IDLE,
@@ -112,10 +111,13 @@ impl Links {
         Some(to_quorum + link.report.get(id)?)
     }
 
-    /// If the uplink has collapsed, its peers learn of that at once.
-    pub fn on_uplink_rate(&mut self, env: &Env, bytes_per_s: f64) {
+    /// If the link has collapsed, its peers learn of that at once. The mesh's estimate grows while
+    /// nothing tests it, so a link that was thin is trusted with the lead again only slowly.
+    pub fn on_link_rate(&mut self, env: &Env, bytes_per_s: f64) {
         let bytes = LEADER_BYTES * self.links.len() as f64;
-        self.leader_send_time = Duration::from_secs_f64(bytes / bytes_per_s);
+        let passed = env.now - std::mem::replace(&mut self.rated_at, env.now);
+        let kept = self.leader_send_time.mul_f64((-TRUST_GROWTH * passed.as_secs_f64()).exp());
+        self.leader_send_time = Duration::from_secs_f64(bytes / bytes_per_s).max(kept);
         let reported = self.links.get(env.me.index()).and_then(|it| it.report.get(env.me));
         if reported.is_some_and(|it| self.leader_send_time.min(RoundTrips::LONGEST) > it + THIN) {
             self.next_ping = env.now;
@@ -180,7 +182,6 @@ impl Links {
     pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
         let &(_, sent) = self.pings.iter().find(|ping| ping.0 == nonce)?;
         let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
-        self.least_round_trip = self.least_round_trip.min(sample);
         let link = &mut self.links[from.index()];
         // A shorter sample weighs more, because a queue that has drained leaves no trace.
         link.round_trip = Some(match link.round_trip {
@@ -248,5 +249,27 @@ impl Links {
         let candidates = current.iter().filter(|_| self.usual_quorum_round_trip >= FAR);
         self.relays = relays::choose(env, candidates.map(|id| (*id, report(*id))));
         self.neighbours = relays::neighbours(env, env.me, report(env.me));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Rules, Thresholds};
+
+    use super::*;
+
+    #[test]
+    fn a_link_that_was_thin_is_trusted_with_the_lead_again_only_after_minutes() {
+        let mut env =
+            Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let mut links = Links::new(&env);
+        let mut trusted = |seconds, estimate| {
+            env.now = Duration::from_secs(seconds);
+            links.on_link_rate(&env, estimate);
+            4.0 * LEADER_BYTES / links.leader_send_time.as_secs_f64()
+        };
+        assert_eq!([trusted(1, 25e6), trusted(2, 1e6)].map(f64::round), [25e6, 1e6]);
+        assert!(trusted(42, 25e6) < 4e6);
+        assert_eq!(trusted(122, 25e6).round(), 25e6);
     }
 }

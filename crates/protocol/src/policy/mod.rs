@@ -11,11 +11,11 @@
 //! | part | decides |
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
-//! | `idle_link`, `link_test` | what an unused link may be trusted with |
+//! | `bursts` | nothing: it tells the mesh what the votes show of the uplink |
 //! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `turns` | whose batch that is |
 //! | `ticker` | when the lane ticks |
-//! | `offers`, `peer_selection`, `bursts`, `crowding` | whom to offer it to, and when |
+//! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
 //! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
@@ -33,13 +33,10 @@ mod batch_timer;
 mod bursts;
 mod catch_up;
 mod complaints;
-mod crowding;
 mod early_tips;
 mod hidden_decisions;
-mod idle_link;
 mod interface;
 mod leader_election;
-mod link_test;
 mod links;
 mod offers;
 pub(crate) mod parameters;
@@ -53,6 +50,7 @@ mod tuning;
 mod turns;
 mod unfit;
 mod unordered;
+mod uplink;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;

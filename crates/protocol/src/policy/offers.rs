@@ -12,11 +12,11 @@ use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
 use super::batch_limit::Dispersed;
 use super::bursts::Bursts;
-use super::crowding::Crowding;
 use super::links::Links;
-use super::parameters::ordering::batch_limit::{BATCH_TIME, OFFER_FRAME_BYTES};
+use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
 use super::parameters::ordering::offers::*;
 use super::peer_selection::{PeerSelection, Plan};
+use super::uplink::Uplink;
 use crate::backoff::Backoff;
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
@@ -38,9 +38,8 @@ pub(super) struct Offers {
     batches: VecDeque<Schedule>,
     pub peers: PeerSelection,
     /// Offers leave at the rate of the uplink, or the own votes would queue behind them (rule D1).
-    pub uplink: RateLimiter,
+    pub uplink: Uplink,
     pub bursts: Bursts,
-    pub crowding: Crowding,
     /// Whether a crowded lane offers to fewer peers.
     spares_uplink: bool,
     /// Who is to lead the newest instance, if its chunk should go last.
@@ -79,18 +78,12 @@ impl Offers {
         Self {
             batches: VecDeque::new(),
             peers: PeerSelection::new(env),
-            uplink: RateLimiter::new(FIRST_RATE, BURST),
+            uplink: Uplink::default(),
             bursts: Bursts::default(),
-            crowding: Crowding::default(),
             spares_uplink,
             leader: None,
             reconnects: vec![RateLimiter::new(RECONNECTS_PER_S, RECONNECT_BURST); env.thresholds.n],
         }
-    }
-
-    /// The mesh's estimate, in bytes a second.
-    pub fn uplink_rate(&self) -> f64 {
-        self.uplink.amount_in(Duration::from_secs(1)) as f64
     }
 
     /// Whether another batch could leave at once.
@@ -107,14 +100,11 @@ impl Offers {
         header: &Header,
     ) {
         self.batches.retain(|batch| votes.is_unordered(batch.id));
-        let all_chunks = header.length as usize / env.thresholds.k * env.thresholds.n;
-        let all_offers = all_chunks + env.thresholds.n * OFFER_FRAME_BYTES as usize;
-        self.bursts.on_launched(env.now, header.id(), all_offers);
-        let (estimate, shown) = (self.uplink_rate(), self.bursts.rate(env.now));
-        let is_crowded = self.crowding.on_launched(env.now, all_offers, estimate, shown);
-        // An uplink that is slow for this batch, or for the lane's load, has no time for offers that nobody needs.
+        let each = header.length as usize / env.thresholds.k + OFFER_FRAME_BYTES as usize;
+        self.bursts.on_launched(header.id());
+        // A crowded uplink has no time for offers that nobody needs.
         let is_short =
-            all_chunks > self.uplink.amount_in(BATCH_TIME) || (is_crowded && self.spares_uplink);
+            self.uplink.is_crowded_by(env.now, each * env.thresholds.n) && self.spares_uplink;
         // Without a chunk, the leader waits for the certificate. Its block would otherwise wait for it.
         let mut plan = self.peers.plan(env, links, self.leader.filter(|_| is_short));
         if is_short {
@@ -180,7 +170,7 @@ impl Offers {
 
     /// The next offer, if the uplink has room. Those that a quorum needs go first.
     pub fn next(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
-        let ready_at = self.uplink.ready_at().max(self.bursts.ready_at());
+        let ready_at = self.uplink.pace.ready_at();
         [true, false].into_iter().find_map(|needed| {
             uncertified(&mut self.batches, votes).find_map(|(batch, _)| {
                 let queue = match needed {
@@ -202,10 +192,10 @@ impl Offers {
             batch.times.sent_at = env.now;
         }
         let due_at = batch.times.launched_at.max(env.now.saturating_sub(LATENESS));
-        self.uplink.spend(due_at, bytes + OVERHEAD_BYTES);
-        self.bursts.on_offered(env.now, id, to, bytes + OVERHEAD_BYTES);
+        self.uplink.pace.spend(due_at, bytes + OVERHEAD_BYTES);
         self.peers.on_offered(env.now, to, id);
         if needed {
+            self.bursts.on_offered(env.now, id, to, bytes + OVERHEAD_BYTES);
             batch.due = batch.due.max(env.now + self.peers.expected_delay(links, to) + HEDGE_AFTER);
             env.wake_at(batch.due);
         }

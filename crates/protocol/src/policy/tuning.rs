@@ -24,12 +24,6 @@ pub struct Tuning {
     /// Whether a crowded lane offers to few more than a quorum. It does unless this is `false`, which is for comparisons.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spare_uplink: Option<bool>,
-    /// Whether it tells its gateways that it is crowded. It does unless this is `false`, which is for comparisons.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub report_crowding: Option<bool>,
-    /// Whether it tests its uplink while its lane is idle. It does unless this is `false`, which is for comparisons.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub test_link: Option<bool>,
     /// The longest that a vote on a batch waits, to share a sync with others.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vote_delay_ms: Option<u32>,

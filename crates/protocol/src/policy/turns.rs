@@ -57,10 +57,6 @@ impl Turns {
         self.busy.len() as u32
     }
 
-    pub fn is_busy(&self, sender: Sender) -> bool {
-        self.busy.contains_key(&sender)
-    }
-
     /// One in how many of the lane's batches is that of `sender`, if it and all busy ones keep sending.
     pub fn one_in(&self, sender: Sender) -> u32 {
         let others = || self.busy.keys().filter(|other| **other != sender);

@@ -14,17 +14,13 @@ pub enum LinkMessage {
     Ping(u64, RoundTrips),
     /// Here it is.
     Pong {
-        /// The nonce of a ping or an echo.
+        /// The nonce of a ping.
         nonce: u64,
         /// What my clock says.
         clock: ClockReport,
     },
     /// I want these views left.
     Complaint(ComplaintReport),
-    /// These bytes test my uplink, and mean nothing.
-    Padding(Bytes),
-    /// Send this nonce back. It comes behind the padding.
-    Echo(u64),
 }
 
 /// What a validator says of its clock in answer to a ping (rules T4 and T5).

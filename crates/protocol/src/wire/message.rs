@@ -120,7 +120,6 @@ impl Message {
     pub fn channel(&self) -> Channel {
         match self {
             Self::Dispersal(DispersalMessage::Offer(_))
-            | Self::Link(LinkMessage::Padding(_) | LinkMessage::Echo(_))
             | Self::Handover(HandoverMessage::Charter(_) | HandoverMessage::Proof(_)) => {
                 Channel::Chunks
             }

@@ -27,6 +27,8 @@ pub mod links {
     pub const LEADER_BYTES: f64 = 4000.0;
     /// A leader is passed over by those whose uplinks would send that this much sooner.
     pub const THIN: Duration = ms(200);
+    /// By what share a second a validator regains trust in a link that was too thin to lead with.
+    pub const TRUST_GROWTH: f64 = 0.03;
     /// Validators with a shorter round trip between them are in one region.
     pub const NEAR: Duration = ms(50);
     /// With a shorter round trip to a quorum there are no relays: they gain little, and blocks are many.
@@ -101,8 +103,6 @@ pub mod batch_limit {
     pub const OFFER_FRAME_BYTES: f64 = 1000.0;
     /// However thin the link, batches grow until their chunks are this share of what is sent.
     pub const LEAST_CHUNK_SHARE: f64 = 0.25;
-    /// By what share a second an idle lane comes to trust a link that was thin.
-    pub const IDLE_LINK_GROWTH: f64 = 0.03;
 }
 
 pub mod offers {
@@ -119,10 +119,6 @@ pub mod offers {
     pub const RECONNECT_BURST: Duration = ms(14_000);
     /// How much later than their round trips the votes may be before more peers get an offer.
     pub const HEDGE_AFTER: Duration = ms(200);
-    /// In bytes a second: the uplink's rate until the mesh has given one.
-    pub const FIRST_RATE: f64 = 25e6;
-    /// Offers that take the uplink this long may leave at once.
-    pub const BURST: Duration = ms(4);
     /// A busy processor wakes the orderer late. So much of that time is made up for.
     pub const LATENESS: Duration = ms(16);
     /// An offer besides its chunk and path: header, signature, and the packet around them.
@@ -138,41 +134,21 @@ pub mod bursts {
     pub const QUEUE: Duration = ms(8);
     /// A busy processor can look like that too, but seldom so many times in a row.
     pub const IN_A_ROW: usize = 3;
-    /// By what share a second the rate grows again.
-    pub const GROWTH: f64 = 0.08;
-    /// Bursts are slowed to at most this share of the time, so that batches never wait for each other for long.
-    pub const BUSY_SHARE: f64 = 0.7;
+    /// A burst of fewer bytes shows nothing. It overflows no queue that holds 50 ms of 20 Mbps.
+    pub const LEAST_BYTES: usize = 125_000;
 }
 
-pub mod crowding {
+pub mod uplink {
     use super::{Duration, ms};
 
+    /// In bytes a second: the uplink's rate until the mesh has given one.
+    pub const FIRST_RATE: f64 = 25e6;
+    /// Offers that take the uplink this long may leave at once.
+    pub const BURST: Duration = ms(4);
     /// A lane's load is averaged over about this long.
     pub const MEMORY: Duration = ms(700);
-    /// A lane is crowded if offers to everybody would take more than this share of the mesh's estimate of the uplink.
-    pub const ESTIMATE_SHARE: f64 = 0.85;
-    /// The same for the rate that votes have shown, which runs ahead of the link by up to a third.
-    pub const SHOWN_SHARE: f64 = 0.7;
-    /// Gateways are told once that has lasted this long.
-    pub const LASTING: Duration = ms(1500);
-}
-
-pub mod link_test {
-    use super::{Duration, ms};
-
-    /// An idle uplink is tested this often on average, with about as much padding as it carries in the second time.
-    pub const EVERY: Duration = ms(3000);
-    pub const TIME: Duration = ms(35);
-    /// In bytes a second. A slower log is no burden to any member's link, and calls for no tests.
-    pub const LEAST_LOG_RATE: f64 = 2.5e6;
-    /// The first test is sized for no more than this.
-    pub const FIRST_RATE: f64 = 5e6;
-    /// A busy processor can spoil a test, so none lowers the trust in a link below this. The mesh notices a thinner one.
-    pub const LEAST_RATE: f64 = 2.5e6;
-    /// The fewest and the most neighbours that share the padding, and the most that each gets.
-    pub const PEERS: (usize, usize) = (6, 12);
-    pub const MOST_BYTES_EACH: usize = 128_000;
-    pub const ECHOES_WITHIN: Duration = ms(200);
+    /// A lane is crowded if offers to everybody would take more than this share of the uplink.
+    pub const CROWDED_SHARE: f64 = 0.75;
 }
 
 pub mod peer_selection {

@@ -168,7 +168,7 @@ impl Solo {
 
     /// What it says of its own clock.
     pub fn clock_report(&mut self) -> ClockReport {
-        self.send(3, LinkMessage::Echo(0));
+        self.send(3, LinkMessage::Ping(0, Default::default()));
         find!(self.wait(Duration::ZERO).link(), LinkMessage::Pong { clock, .. } => *clock).unwrap()
     }
 
