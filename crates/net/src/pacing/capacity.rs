@@ -18,8 +18,9 @@ use super::parameters::*;
 
 pub(super) struct Capacity {
     pub rate: f64,
-    /// Up to this the estimate grows without being tested.
+    /// Up to the greater of these the estimate grows without being tested.
     pub untested: f64,
+    pub needed: f64,
     pub queue: Duration,
     /// How long ago there last was a queue. It is very long if there never was one.
     pub since_full: Duration,
@@ -78,6 +79,7 @@ impl Capacity {
         Self {
             rate: UNTESTED,
             untested: UNTESTED,
+            needed: 0.0,
             queue: Duration::ZERO,
             since_full: Duration::MAX,
             are_peers_full: false,
@@ -135,7 +137,7 @@ impl Capacity {
 
     fn grow(&mut self, seconds: f64, is_used_up: bool) {
         self.clear_for += seconds;
-        if is_used_up || self.rate < self.untested {
+        if is_used_up || self.rate < self.untested.max(self.needed) {
             let boldness =
                 if is_used_up { (self.clear_for / CAUTION - 0.5).clamp(0.0, 1.0) } else { 0.0 };
             self.rate *= (seconds * (GROWTH.0 + (GROWTH.1 - GROWTH.0) * boldness * boldness)).exp();

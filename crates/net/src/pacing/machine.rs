@@ -396,7 +396,8 @@ impl Pacing {
             queue::combined(up, overflow(Path::overflows), self.up.is_overrated()).max(3 * held_up);
         let down =
             queue::combined(down, overflow(|it| it.heavy_loss_back), self.down.is_overrated());
-        self.up.capacity.untested = UNTESTED.max(HEADROOM * self.up.unasked.per_second);
+        self.up.capacity.needed = HEADROOM * self.up.unasked.per_second;
+        self.down.capacity.needed = HEADROOM * self.down.unasked.per_second;
         let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
         self.up.capacity.are_peers_full = full_peers + f + 1 >= self.seats.len();
         self.up.tick(seconds, up);

@@ -50,9 +50,9 @@ pub const CAUTION: f64 = 2.0;
 pub const USED_UP: f64 = 0.8;
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;
-/// That of an uplink is at least this many times its votes and chunks. Offers leave at the estimate, so a busy lane
-/// would otherwise always look full.
-pub const HEADROOM: f64 = 3.0;
+/// That of a link without a queue grows to this many times its votes and chunks. A busy lane would
+/// otherwise look crowded, and a busy voter too thin for all chunks (rules D2 and D3).
+pub const HEADROOM: f64 = 4.0;
 /// What bursts of chunks show lowers an estimate only until the link delivers this share of it.
 pub const BURSTS_SHARE: f64 = 0.7;
 /// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.

@@ -2,7 +2,8 @@
 //!
 //! A batch needs only a quorum, and takes the peers whose votes have been coming soonest. That is
 //! measured here, so a liar cannot look near without voting. The others get their chunk too if the
-//! uplink has time, since that covers a late vote and spreads the downloads.
+//! uplink has time, since the leader's voters need it for an early tip (rule V5). That also covers
+//! a late vote, and spreads the downloads.
 //!
 //! A peer whose downlink is too thin for every chunk of the log is left out of enough batches. If a
 //! quorum must hold some of those, each batch draws them at random, so that they share the load. All
@@ -94,7 +95,7 @@ impl PeerSelection {
                 _ if place < least => &mut plan.needed,
                 Fitness::OnTrial => &mut plan.needed,
                 Fitness::HasRoom if place < least + spare => &mut plan.needed,
-                Fitness::HasRoom if self.room(id, OPTIONAL_SHARE) >= 1.0 => &mut plan.optional,
+                Fitness::HasRoom => &mut plan.optional,
                 _ => &mut plan.reserve,
             };
             queue.push_back(id);
@@ -104,9 +105,9 @@ impl PeerSelection {
         plan
     }
 
-    /// How many times the chunks of the whole log fit in this `share` of a peer's downlink.
-    fn room(&self, peer: ValidatorId, share: f64) -> f64 {
-        self.peers[peer.index()].downlink.map_or(1.0, |it| it * share / self.chunk_rate)
+    /// How many times the chunks of the whole log fit in their share of a peer's downlink.
+    fn room(&self, peer: ValidatorId) -> f64 {
+        self.peers[peer.index()].downlink.map_or(1.0, |it| it * CHUNKS_SHARE / self.chunk_rate)
     }
 
     /// The peers, best first.
@@ -126,7 +127,7 @@ impl PeerSelection {
         let common = delays.select_nth_unstable(env.thresholds.q - 2).1.0;
         for (delay, id) in delays {
             let expected = links.round_trip(id) + delay;
-            let lot = env.rng.random::<f64>() / self.room(id, CHUNKS_SHARE).powi(2);
+            let lot = env.rng.random::<f64>() / self.room(id).powi(2);
             let is_overdue = delay > common + OVERDUE;
             let is_absent = !links.is_present(env, id) || !env.listens_to(id);
             let peer = &mut self.peers[id.index()];
@@ -205,6 +206,14 @@ mod tests {
         peers.chunk_rate = 1e6;
         peers.on_downlinks(&[vec![Some(1e9); 7], vec![Some(1.0); 3]].concat());
         (env, links, peers)
+    }
+
+    #[test]
+    fn every_peer_with_room_for_the_logs_chunks_gets_them_so_that_it_can_vouch_for_early_tips() {
+        let (mut env, links, mut peers) = owner();
+        peers.on_downlinks(&[Some(4.0 * peers.chunk_rate); 10]);
+        let plan = peers.plan(&mut env, &links, None);
+        assert_eq!(plan.needed.len() + plan.optional.len(), 9);
     }
 
     #[test]

@@ -154,9 +154,8 @@ pub mod uplink {
 pub mod peer_selection {
     use super::{Duration, ms};
 
-    /// A peer gets chunks that no quorum needs only if all chunks take at most this share of its downlink.
-    pub const OPTIONAL_SHARE: f64 = 0.1;
-    /// If they would take more than this share, it is left out of quorums too, as far as possible.
+    /// If all chunks would take more than this share of a peer's downlink, it is left out of some
+    /// batches, as far as possible.
     pub const CHUNKS_SHARE: f64 = 1.0 / 3.0;
     /// The log's rate and a peer's slowness are remembered for about this long.
     pub const MEMORY: Duration = ms(4000);
