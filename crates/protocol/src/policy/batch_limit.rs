@@ -1,8 +1,8 @@
 //! How large a batch may be (rule D4), and how much may wait for one (rule D5).
 //!
-//! A batch must not take the own uplink too long. It must also suit the voters' downlinks: a late
-//! certificate lets more pile up for the next batch, whose larger chunks are later still. So the
-//! limit falls when votes are late, and rises when they are not.
+//! A batch must not take the own uplink too long. Its chunks must also suit the downlinks of a quorum,
+//! which every busy lane sends to at once. Both rates are the mesh's estimates, so a stall or a cold
+//! connection, which only makes votes late, does not lower the limit.
 //!
 //! Nor may a batch take long to pay for out of the lane's quota. The queue and the clients' windows
 //! follow from the same limit, so a lane at its quota makes clients wait, and itself keeps moving.
@@ -12,31 +12,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{Batch, Thresholds};
 
-use super::links::Links;
 use super::parameters::ordering::batch_limit::*;
 use super::parameters::ordering::batch_timer::QUOTA_SHARE;
 use crate::env::Env;
 use crate::rate_limiter::{RateLimiter, batches_per_s};
 
 pub(super) struct BatchLimit {
-    /// The bytes that the voters take in time.
+    /// The bytes whose chunks a quorum's downlinks take in time.
     voters_take: usize,
-    lowered_at: Duration,
     /// The bytes and the transactions that were submitted of late. Each batch halves both.
     submitted: (f64, f64),
 }
 
-/// How the dispersal of one batch went.
-pub(super) struct Dispersed {
-    pub bytes: usize,
-    pub launched_at: Duration,
-    /// When a quorum had been sent its offers.
-    pub sent_at: Duration,
-}
-
 impl Default for BatchLimit {
     fn default() -> Self {
-        Self { voters_take: LARGEST_BATCH_BYTES, lowered_at: Duration::ZERO, submitted: (0.0, 0.0) }
+        Self { voters_take: LARGEST_BATCH_BYTES, submitted: (0.0, 0.0) }
     }
 }
 
@@ -76,21 +66,13 @@ impl BatchLimit {
         (rate * quota_seconds(env)).ceil() as usize
     }
 
-    /// Learns from a batch that has just been certified.
-    pub fn learn(&mut self, env: &Env, links: &Links, batch: &Dispersed) {
-        let (limit, a_little_more) = (self.voters_take, batch.bytes * 5 / 4);
-        let least = SMALL_CHUNK_BYTES * env.thresholds.k;
-        if env.now <= batch.sent_at + links.quorum_round_trip() + LATE {
-            // It rises only a little beyond a size that has been seen to work.
-            self.voters_take = limit.max(a_little_more.min(limit + limit / 12));
-        } else if batch.launched_at >= self.lowered_at && batch.bytes > 0 {
-            // An empty batch, such as a tick, cannot be late for its size. A small one may have met
-            // a stall or a cold connection, so it takes several in a row to reach the floor.
-            let too_much = if batch.bytes > least { limit.min(a_little_more) } else { limit };
-            self.voters_take = too_much * 2 / 3;
-            self.lowered_at = env.now;
-        }
-        self.voters_take = self.voters_take.max(least).min(LARGEST_BATCH_BYTES);
+    /// Takes each seat's word on its downlink. The q-th best is no worse than some honest one's.
+    pub fn on_downlinks(&mut self, env: &Env, downlinks: &[Option<f64>]) {
+        let mut rates = Vec::from_iter(downlinks.iter().map(|it| it.unwrap_or(f64::INFINITY)));
+        rates.sort_by(|a, b| b.total_cmp(a));
+        let rate = rates.get(env.thresholds.q - 1).copied().unwrap_or(f64::INFINITY);
+        let chunk = (rate * CHUNK_TIME.as_secs_f64()).max(SMALL_CHUNK_BYTES as f64);
+        self.voters_take = ((chunk * env.thresholds.k as f64) as usize).min(LARGEST_BATCH_BYTES);
     }
 }
 
@@ -127,32 +109,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_late_batch_lowers_the_limit_unless_it_is_empty() {
-        let mut env =
-            Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
-        let (links, start) = (Links::new(&env), env.now);
-        env.now += Duration::from_secs(60);
-        let is_lowered = [0, 100_000].map(|bytes| {
-            let mut limit = BatchLimit::default();
-            limit.learn(&env, &links, &Dispersed { bytes, launched_at: start, sent_at: start });
-            limit.voters_take < BatchLimit::default().voters_take
-        });
-        assert_eq!(is_lowered, [false, true]);
-    }
-
-    #[test]
-    fn small_batches_take_the_limit_to_its_floor_only_if_they_keep_being_late() {
-        let mut env =
-            Env::new(ValidatorId(0), Thresholds::of(32), Rules::for_size(32), Duration::ZERO, 0);
-        let (links, mut limit) = (Links::new(&env), BatchLimit::default());
-        let floor = SMALL_CHUNK_BYTES * env.thresholds.k;
-        let limits = [(); 7].map(|()| {
-            let start = env.now;
-            env.now += Duration::from_secs(10);
-            let batch = Dispersed { bytes: floor / 2, launched_at: start, sent_at: start };
-            limit.learn(&env, &links, &batch);
+    fn the_limit_follows_the_thinnest_downlink_that_a_quorum_needs_and_f_liars_cannot_lower_it() {
+        let env =
+            Env::new(ValidatorId(0), Thresholds::of(7), Rules::for_size(7), Duration::ZERO, 0);
+        let mut limit = BatchLimit::default();
+        let limits = [(2, 1.0), (3, 1.0), (3, 5e6), (0, 1.0)].map(|(thin, rate)| {
+            let downlink = |seat| Some(if seat < thin { rate } else { 1e9 });
+            limit.on_downlinks(&env, &Vec::from_iter((0..7).map(downlink)));
             limit.voters_take
         });
-        assert!(limits[0] > LARGEST_BATCH_BYTES / 2 && limits[6] == floor, "{limits:?}");
+        assert_eq!(
+            limits,
+            [LARGEST_BATCH_BYTES, 3 * SMALL_CHUNK_BYTES, 600_000, LARGEST_BATCH_BYTES]
+        );
     }
 }

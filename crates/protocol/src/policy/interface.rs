@@ -126,6 +126,7 @@ impl Policy {
         self.offers.uplink.pace.set_rate(uplink);
         self.batch_timer.uplink = uplink;
         self.offers.peers.on_downlinks(downlinks);
+        self.batch_limit.on_downlinks(env, downlinks);
     }
 
     /// The nonce and the report of a ping to everybody, if one is due.
@@ -295,10 +296,8 @@ impl Policy {
         self.offers.on_fence(env);
     }
 
-    pub fn on_certified(&mut self, env: &Env, id: BatchId) {
-        if let Some(dispersed) = self.offers.on_certified(env, &self.links, id) {
-            self.batch_limit.learn(env, &self.links, dispersed);
-        }
+    pub fn on_certified(&self, env: &Env, id: BatchId) {
+        self.offers.on_certified(env, &self.links, id);
     }
 
     /// Who is in no hurry for a batch's certificate: those that neither propose nor need it to vouch.

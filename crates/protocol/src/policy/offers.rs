@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use tidelog_core::{BatchId, Header, ValidatorId, ValidatorSet};
 
-use super::batch_limit::Dispersed;
 use super::bursts::Bursts;
 use super::links::Links;
 use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
@@ -56,7 +55,8 @@ struct Schedule {
     reconnected: ValidatorSet,
     /// Those of them that have connected yet again. They wait until no needed offer does.
     repeats: VecDeque<ValidatorId>,
-    times: Dispersed,
+    bytes: usize,
+    launched_at: Duration,
     hedges: u32,
     /// When the votes of the needed peers that have their offer should all be in.
     due: Duration,
@@ -123,11 +123,8 @@ impl Offers {
             offered: [env.me].into_iter().collect(),
             reconnected: ValidatorSet::default(),
             repeats: VecDeque::new(),
-            times: Dispersed {
-                bytes: header.length as usize,
-                launched_at: env.now,
-                sent_at: env.now,
-            },
+            bytes: header.length as usize,
+            launched_at: env.now,
             hedges: 0,
             due: env.now,
             again: Backoff::new(env.now, OFFER_AGAIN),
@@ -160,7 +157,7 @@ impl Offers {
         let sharing = uncertified(&mut self.batches, votes).count();
         let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) else { return };
         let bytes_per_s = env.own_quota().bytes_per_s as f64;
-        let wait = Duration::from_secs_f64((sharing * batch.times.bytes) as f64 / bytes_per_s);
+        let wait = Duration::from_secs_f64((sharing * batch.bytes) as f64 / bytes_per_s);
         if env.now >= batch.repeated_at + wait {
             batch.repeated_at = env.now;
             let lost = silent.iter().filter(|peer| !self.peers.is_in_transit(env.now, *peer, id));
@@ -188,10 +185,8 @@ impl Offers {
     pub fn on_offered(&mut self, env: &mut Env, links: &Links, offer: PlannedOffer, bytes: usize) {
         let PlannedOffer { id, to, needed } = offer;
         let Some(batch) = self.batches.iter_mut().find(|batch| batch.id == id) else { return };
-        if batch.offered.insert(to) && batch.offered.len() == env.thresholds.q {
-            batch.times.sent_at = env.now;
-        }
-        let due_at = batch.times.launched_at.max(env.now.saturating_sub(LATENESS));
+        batch.offered.insert(to);
+        let due_at = batch.launched_at.max(env.now.saturating_sub(LATENESS));
         self.uplink.pace.spend(due_at, bytes + OVERHEAD_BYTES);
         self.peers.on_offered(env.now, to, id);
         if needed {
@@ -201,17 +196,16 @@ impl Offers {
         }
     }
 
-    /// How long the offers of a batch took that has just had its last vote.
-    pub fn on_certified(&self, env: &Env, links: &Links, id: BatchId) -> Option<&Dispersed> {
-        let batch = self.batches.iter().find(|batch| batch.id == id)?;
+    /// Logs how long a batch took that has just had its last vote.
+    pub fn on_certified(&self, env: &Env, links: &Links, id: BatchId) {
+        let Some(batch) = self.batches.iter().find(|batch| batch.id == id) else { return };
         tracing::debug!(
-            bytes = batch.times.bytes,
-            ms = (env.now - batch.times.launched_at).as_millis(),
+            bytes = batch.bytes,
+            ms = (env.now - batch.launched_at).as_millis(),
             offered = batch.offered.len(),
             quorum_round_trip_ms = links.quorum_round_trip().as_millis(),
             "certified"
         );
-        Some(&batch.times)
     }
 
     pub fn offered(&self, id: BatchId) -> ValidatorSet {

@@ -90,11 +90,10 @@ pub mod batch_limit {
     pub const LARGEST_BATCH_BYTES: usize = 4_000_000;
     /// However slow the uplink is, a batch may have this size, or headers would outweigh it.
     pub const SMALLEST_LIMIT_BYTES: usize = 32_000;
-    /// Chunks of this size are small on any member's link, so late votes do not shrink them
-    /// further.
+    /// A chunk takes the thinnest downlink of a quorum at most this long, which even a short queue holds.
+    pub const CHUNK_TIME: Duration = ms(40);
+    /// Chunks of this size are small on any member's link, so they are always allowed.
     pub const SMALL_CHUNK_BYTES: usize = 28_000;
-    /// The votes are late if they take this much longer than a round trip after the last offer.
-    pub const LATE: Duration = ms(300);
     /// A batch takes the uplink at most this long, and the pending queue at most twice as long.
     pub const BATCH_TIME: Duration = ms(220);
     /// In a large committee it may take this long for each validator.
