@@ -20,7 +20,9 @@ use crate::step::Write;
 use crate::wire::{DispersalMessage, Key, Offer, Record, SignedHeader};
 
 /// The most offers that wait in one lane. An honest owner has fewer than this in flight.
-const MOST_WAITING: usize = 8;
+const MOST_WAITING: usize = 34;
+/// They have no more bytes than so many of the largest batch, and so many are checked free of charge.
+const MOST_LARGE: usize = 8;
 
 /// Whether an owner with these `unordered` batches waits before it seals another. After a stall they are
 /// all ordered at once, and voters would slow the lane down for as long as they exceed the burst of any rate.
@@ -149,9 +151,9 @@ impl Voter {
     }
 
     /// The quota pays for checking the offers that get a new vote, and the owner's budget for all
-    /// others, beyond as many as may wait (rule M5).
+    /// others, beyond a few (rule M5).
     fn admits_check(&mut self, cx: &mut Context) -> bool {
-        let is_free = self.unpaid_checks < MOST_WAITING;
+        let is_free = self.unpaid_checks < MOST_LARGE;
         self.unpaid_checks += usize::from(is_free);
         is_free || cx.admits(self.ordered.lane, 4)
     }
@@ -196,7 +198,11 @@ impl Voter {
         }
         self.waiting
             .retain(|it| it.signed != signed && it.signed.header.generation >= header.generation);
-        if self.waiting.len() >= MOST_WAITING {
+        let room = MOST_LARGE * cx.rules().quota(lane).largest_batch() - header.length as usize;
+        let bytes = |it: &Waiting| it.signed.header.length as usize;
+        while self.waiting.len() >= MOST_WAITING
+            || self.waiting.iter().map(bytes).sum::<usize>() > room
+        {
             self.waiting.pop_front();
         }
         let place = self.waiting.partition_point(|it| it.signed.header.id() < header.id());

@@ -69,7 +69,9 @@ impl OwnLane<'_> {
         self.owner.carried.drop_far_ahead(self.cx);
         self.owner.leave_if_far_ahead(self.cx);
         self.send_offers();
-        while self.policy.has_room(&self.owner.disperser) && self.launch(blocks_wanted) {
+        while self.policy.has_room(&self.cx.env, &self.owner.disperser)
+            && self.launch(blocks_wanted)
+        {
             self.send_offers();
         }
         self.shed();
@@ -82,7 +84,7 @@ impl OwnLane<'_> {
         let head = ledger.head();
         let may_tick = is_open && owner.chain().all(|it| it.beat() <= Some(head.block.beat()));
         let Some(beat) = policy.tick_due(&mut cx.env, cx.clock.beat(), may_tick) else { return };
-        while policy.has_room(&owner.disperser)
+        while policy.has_room(&cx.env, &owner.disperser)
             && let Some(header) =
                 owner.resume(cx, head, true).or_else(|| owner.seal_tick(cx, head, beat))
         {

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Batch, Thresholds};
+use tidelog_core::{Batch, Header, Thresholds};
 
 use super::parameters::ordering::batch_limit::*;
 use super::parameters::ordering::batch_timer::QUOTA_SHARE;
@@ -41,6 +41,15 @@ impl BatchLimit {
         let allowed = |per_s: u64| (per_s as f64 * quota_seconds(env)).ceil() as u64;
         let bytes = uplink_takes(env, uplink).min(self.voters_take).min(quota.largest_own_batch());
         (bytes.min(allowed(quota.bytes_per_s) as usize), allowed(quota.transactions_per_s))
+    }
+
+    /// For how many small batches the lane would have had time in place of this one, by whichever of
+    /// its link and its rates the batch uses most.
+    pub fn turns(&self, env: &Env, uplink: &RateLimiter, header: &Header) -> f64 {
+        let (bytes, count) = self.advised(env, uplink);
+        let share =
+            (f64::from(header.length) / bytes as f64).max(f64::from(header.count) / count as f64);
+        share * quota_seconds(env) * batches_per_s(env.own_quota(), env.thresholds) as f64
     }
 
     /// How many submitted bytes may wait for a batch: about half a second's worth.

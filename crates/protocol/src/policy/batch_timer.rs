@@ -4,11 +4,11 @@
 //! busy lanes share a budget of batches a second, and a lane that is alone may go as fast as its
 //! quota. For a given budget, the mean wait is least if each lane's share goes by the square root of
 //! its load. A heavy or full batch goes sooner, since there the bytes outweigh the fixed cost. When
-//! round trips grow or the order falls behind, all lanes slow down, since more batches would only
+//! the order falls behind, all lanes slow down, since more batches would only
 //! add to the work that is late.
 //!
-//! A signed batch has waited at its gateway already, so it is sealed on arrival while the lane keeps to
-//! the pace of heavy batches on average (rule X6). Each busy sender may be one batch ahead of that.
+//! A signed batch has waited at its gateway already, by the interval that it was advised. So it is
+//! sealed as soon as the lane's quota allows (rule X6).
 
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
@@ -35,8 +35,6 @@ pub(super) struct BatchTimer {
     pub uplink: f64,
     /// When the validator last sealed a batch of its own.
     sealed_at: Option<Duration>,
-    /// By how many batches the lane was ahead of its pace, and when.
-    ahead: (f64, Duration),
     /// When each unordered batch was sealed. The lane's quota bounds them.
     unordered: VecDeque<(BatchId, Duration)>,
     quota: QuotaLimiter,
@@ -58,7 +56,6 @@ impl BatchTimer {
             one_in: env.thresholds.n as f64,
             uplink: FIRST_RATE,
             sealed_at: None,
-            ahead: (0.0, env.now),
             unordered: VecDeque::new(),
             quota: QuotaLimiter::new(env.own_quota(), env.thresholds, QUOTA_SHARE, QUOTA_BURST),
         }
@@ -86,10 +83,7 @@ impl BatchTimer {
         self.quota.set_batches_per_s(env.now, QUOTA_SHARE * env.batches_per_s(env.me));
     }
 
-    pub fn on_sealed(&mut self, env: &Env, links: &Links, header: &Header) {
-        let (ahead, since) = self.ahead;
-        let earned = (env.now - since).div_duration_f64(self.pace(env, links));
-        self.ahead = ((ahead - earned).max(0.0) + 1.0, env.now);
+    pub fn on_sealed(&mut self, env: &Env, header: &Header) {
         self.unordered.push_back((header.id(), env.now));
         if header.payer().is_none() {
             self.sealed_at = Some(env.now);
@@ -101,62 +95,53 @@ impl BatchTimer {
     pub fn is_due(&self, env: &mut Env, links: &Links, queued: usize, full: usize) -> bool {
         // The uplink's rate spreads the full ones.
         let spread = if queued < full { spread(links) } else { Duration::ZERO };
-        let interval = self.interval(env, links, queued, full).max(spread);
+        let interval = self.interval(env, queued, full).max(spread);
         let paced = self.sealed_at.map_or(Duration::ZERO, |last| last + interval);
         env.reached(paced.max(self.quota.ready_at()))
     }
 
-    /// Whether to seal a signed batch now, while so many `senders` are busy.
-    pub fn may_carry(&self, env: &mut Env, links: &Links, senders: u32) -> bool {
-        let (ahead, since) = self.ahead;
-        let paced = since + self.pace(env, links).mul_f64((ahead - f64::from(senders)).max(0.0));
-        env.reached(paced.max(self.quota.ready_at()))
+    /// Whether to seal a signed batch now.
+    pub fn may_carry(&self, env: &mut Env) -> bool {
+        env.reached(self.quota.ready_at())
     }
 
     /// The time from one batch of a lane to the next, if its senders keep it busy.
-    pub fn shared_interval(&self, env: &Env, links: &Links) -> Duration {
+    pub fn shared_interval(&self, env: &Env) -> Duration {
         let frames = env.thresholds.n as f64 * OFFER_FRAME_BYTES;
         // In a stall, spare batches would soon use up the allowance, and dispersal would stop too.
         let has_room = 3 * self.unordered.len() < 2 * env.own_quota().unordered_batches();
         let useful = if has_room { FRAMES_SHARE * self.uplink / frames } else { 0.0 };
         let per_s = env.batches_per_s(env.me).min(useful).max(own_batches_per_s(env));
-        self.pace(env, links).max(quota_interval(per_s))
+        quota_interval(per_s)
     }
 
     /// The interval for a sender that has `one_in` so many of the lane's batches. One that is alone goes no faster
     /// than the validator would.
     pub fn advised(&self, env: &Env, links: &Links, one_in: u32) -> Duration {
-        let alone = self.slowed(env, links, self.usual()).max(spread(links));
-        alone.max(self.shared_interval(env, links).mul_f64(ADVICE_SLACK) * one_in)
+        let alone = self.slowed(env, self.usual()).max(spread(links));
+        alone.max(self.shared_interval(env).mul_f64(ADVICE_SLACK) * one_in)
     }
 
     /// How long a submission may wait before it is better off at another validator (rule D5).
-    pub fn longest_wait(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
+    pub fn longest_wait(&self, env: &Env, queued: usize, full: usize) -> Duration {
         // A lane with one batch a second would otherwise refuse what came just after the last.
-        LONGEST_WAIT.max(quota_interval(own_batches_per_s(env)))
-            + self.interval(env, links, queued, full)
+        LONGEST_WAIT.max(quota_interval(own_batches_per_s(env))) + self.interval(env, queued, full)
     }
 
     fn usual(&self) -> Duration {
         self.configured.unwrap_or(self.cluster_interval.mul_f64(self.one_in))
     }
 
-    fn pace(&self, env: &Env, links: &Links) -> Duration {
-        self.slowed(env, links, self.usual() / 3).max(spread(links) / 2).max(SHORTEST_PACE)
-    }
-
-    fn interval(&self, env: &Env, links: &Links, queued: usize, full: usize) -> Duration {
+    fn interval(&self, env: &Env, queued: usize, full: usize) -> Duration {
         let heavy = HEAVY_BATCH_BYTES.max(HEAVY_CHUNK_BYTES * env.thresholds.k).min(full);
-        self.slowed(env, links, self.usual() / if queued >= heavy { 3 } else { 1 })
+        self.slowed(env, self.usual() / if queued >= heavy { 3 } else { 1 })
     }
 
-    /// What becomes of `interval` when round trips are long or the order is late.
-    fn slowed(&self, env: &Env, links: &Links, interval: Duration) -> Duration {
+    /// What becomes of `interval` when the order is late.
+    fn slowed(&self, env: &Env, interval: Duration) -> Duration {
         let waited =
             self.unordered.front().map_or(Duration::ZERO, |(_, sealed_at)| env.now - *sealed_at);
-        let congestion = links.quorum_round_trip().div_duration_f64(LONGEST_ROUND_TRIP).max(1.0);
-        (interval.mul_f64(congestion) + waited.saturating_sub(ORDERED_WITHIN))
-            .min(LONGEST_INTERVAL.max(self.usual()))
+        (interval + waited.saturating_sub(ORDERED_WITHIN)).min(LONGEST_INTERVAL.max(self.usual()))
     }
 }
 

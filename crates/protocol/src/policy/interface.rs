@@ -174,14 +174,13 @@ impl Policy {
     /// How long a submission may wait for a batch, while `queued` bytes do.
     pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
         let full = self.batch_limit.batch_bytes(env, &self.offers.uplink.pace);
-        let others =
-            self.batch_timer.shared_interval(env, &self.links) * (self.turns.one_in(None) - 1);
-        self.batch_timer.longest_wait(env, &self.links, queued, full) + others
+        let others = self.batch_timer.shared_interval(env) * (self.turns.one_in(None) - 1);
+        self.batch_timer.longest_wait(env, queued, full) + others
     }
 
     /// Whether another batch could be dispersed at once.
-    pub fn has_room(&self, votes: &impl Votes) -> bool {
-        self.offers.has_room(votes)
+    pub fn has_room(&self, env: &Env, votes: &impl Votes) -> bool {
+        self.offers.has_room(env.now, votes)
     }
 
     /// The beat to seal a tick for now, if the lane `may_tick`. `held` is the head's beat, with the
@@ -214,15 +213,12 @@ impl Policy {
         let Some(stream) = self.turns.next(env.now, &waiting)? else {
             return Some(Turn::Own { limit });
         };
-        let is_due = self.batch_timer.may_carry(env, &self.links, self.turns.busy());
-        is_due.then_some(Turn::Carried(stream))
+        self.batch_timer.may_carry(env).then_some(Turn::Carried(stream))
     }
 
     pub fn on_sealed(&mut self, env: &Env, turn: Turn, header: &Header) {
-        let (bytes, count) = self.advised_size(env);
-        let size =
-            (f64::from(header.length) / bytes as f64).max(f64::from(header.count) / count as f64);
-        self.batch_timer.on_sealed(env, &self.links, header);
+        let size = self.batch_limit.turns(env, &self.offers.uplink.pace, header);
+        self.batch_timer.on_sealed(env, header);
         match turn {
             Turn::Own { .. } => {
                 self.batch_limit.on_sealed();

@@ -87,9 +87,11 @@ impl Offers {
     }
 
     /// Whether another batch could leave at once.
-    pub fn has_room(&self, votes: &impl Votes) -> bool {
+    pub fn has_room(&self, now: Duration, votes: &impl Votes) -> bool {
         let uncertified = || self.batches.iter().filter(|it| votes.count(it.id).is_some());
-        uncertified().count() < MOST_IN_FLIGHT && uncertified().all(|it| it.plan.needed.is_empty())
+        let is_late = uncertified().any(|it| it.hedges > 0 || now >= it.due);
+        uncertified().count() < if is_late { MOST_WHILE_LATE } else { MOST_IN_FLIGHT }
+            && uncertified().all(|it| it.plan.needed.is_empty())
     }
 
     pub fn on_launched(

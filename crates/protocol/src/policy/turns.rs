@@ -1,7 +1,8 @@
 //! Whose batch the lane takes next (rule X6).
 //!
 //! The validator's own batches and each client with signed batches have equal shares, by start-time fair
-//! queuing. A batch costs one turn, or more if it is larger than advised. A client's streams take its turns in
+//! queuing. A small batch costs one turn, and a large one as many as the lane would have had
+//! time for in its place. So a client that sends too much delays another by one batch at most. A client's streams take its turns in
 //! rotation, so a takeover does not wait behind its gateway's uploads.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -43,18 +44,13 @@ impl Turns {
         })
     }
 
-    /// A batch of `sender` has been sealed, whose `bytes` make it `size` times as large as advised.
+    /// A batch of `sender` has been sealed, whose `bytes` cost it `size` turns.
     pub fn on_sealed(&mut self, now: Duration, sender: Sender, bytes: u32, size: f64) {
         while self.recent.pop_front_if(|(at, ..)| *at + BUSY <= now).is_some() {}
         self.recent.push_back((now, sender, bytes));
         self.present = self.turn_of(&sender);
         self.next.insert(client(&sender), self.present + size.max(1.0));
         self.busy.insert(sender, Some(now));
-    }
-
-    /// How many senders are busy.
-    pub fn busy(&self) -> u32 {
-        self.busy.len() as u32
     }
 
     /// One in how many of the lane's batches is that of `sender`, if it and all busy ones keep sending.

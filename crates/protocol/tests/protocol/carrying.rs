@@ -7,7 +7,7 @@ use tidelog_core::{
     NumberedKey, Payer, PayerKey, PayerSigner, Payers, Placement, Rules, SignedBatch, SlotKind,
     Statement, Timestamp,
 };
-use tidelog_protocol::wire::DispersalMessage;
+use tidelog_protocol::wire::{DispersalMessage, LinkMessage};
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId, Ticket, Write};
 
 use crate::harness::*;
@@ -129,6 +129,48 @@ fn a_batch_that_keeps_to_the_advice_is_sealed_on_arrival_also_right_after_anothe
             Some(client)
         );
     }
+}
+
+/// Validator 0 with its lane open, whose pings take 230 ms.
+fn far_carrier() -> Solo {
+    let mut solo = Solo::with(rules());
+    hand(&mut solo, STREAM, &signed(0, &[]));
+    serve(&mut solo, 1, |_| ());
+    let mut ping = || find!(solo.wait(MOMENT / 10).link(), LinkMessage::Ping(nonce, _) => *nonce);
+    let nonce = std::iter::repeat_with(&mut ping).flatten().next().unwrap();
+    solo.wait(Duration::from_millis(230));
+    (1..4).for_each(|id| solo.send(id, LinkMessage::Pong { nonce, clock: Default::default() }));
+    solo
+}
+
+#[test]
+fn a_far_lane_takes_up_many_batches_within_a_round_trip_but_no_more_once_their_votes_are_late() {
+    let mut solo = far_carrier();
+    let mut is_taken_up = |label, wait| {
+        solo.wait(wait);
+        let digest = hand(&mut solo, STREAM, &signed(label, &[b"pay"]));
+        news(&solo.wait(Duration::ZERO)).contains(&CarryNews::Dispersed(digest))
+    };
+    assert!((1..=20).all(|label| is_taken_up(label, Duration::from_millis(5))));
+    assert!(!is_taken_up(21, SECOND));
+}
+
+#[test]
+fn the_small_batches_of_one_client_wait_for_only_one_large_batch_of_a_client_with_a_backlog() {
+    let mut solo = far_carrier();
+    solo.input(Input::Bandwidth { uplink: 1e6, downlink: 1e6, downlinks: Vec::new() });
+    let large = vec![0; advice(&mut solo, STREAM).bytes as usize - 10];
+    (0..5).for_each(|_| _ = hand(&mut solo, STREAM, &signed(1, &[&large])));
+    let light = StreamId { client: 2, number: 0 };
+    (0..5).for_each(|_| _ = hand(&mut solo, light, &signed(2, &[b"pay"])));
+    let mut labels = Vec::new();
+    while labels.len() < 6 {
+        let answers = solo.wait(MOMENT / 10);
+        labels.extend(answers.offered().iter().map(|it| (it.id(), label(it))));
+        labels.sort();
+        labels.dedup();
+    }
+    assert_eq!(labels[..6].iter().filter(|it| it.1 == Some(2)).count(), 5, "{labels:?}");
 }
 
 #[test]

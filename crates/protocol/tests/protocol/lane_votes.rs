@@ -208,17 +208,17 @@ fn a_vote_as_of_a_block_waits_for_that_block() {
 }
 
 #[test]
-fn eight_offers_wait_and_the_lowest_makes_way() {
+fn thirty_four_offers_wait_and_the_lowest_makes_way() {
     let mut solo = Solo::with(with_leaders());
     let headers = std::iter::successors(Some(opening(1, 1)), |it| Some(child(it)));
-    for header in headers.take(10) {
+    for header in headers.take(36) {
         solo.make_offer(Offer { as_of: FIRST, ..empty_offer(header) });
     }
     let answers = solo.order(&[]);
     let heights = answers
         .dispersal()
         .filter_map(|it| find!([it], DispersalMessage::Vote(id, ..) => id.height.0));
-    assert_eq!(Vec::from_iter(heights), Vec::from_iter(3..=10));
+    assert_eq!(Vec::from_iter(heights), Vec::from_iter(3..=36));
 }
 
 #[test]

@@ -55,19 +55,15 @@ pub mod batch_timer {
     /// With this many bytes waiting, in all and for each chunk, a third of the interval is enough.
     pub const HEAVY_BATCH_BYTES: usize = 256_000;
     pub const HEAVY_CHUNK_BYTES: usize = 8_000;
-    /// No distance on earth explains a longer round trip, so a longer one means congestion.
-    pub const LONGEST_ROUND_TRIP: Duration = ms(400);
     /// The interval grows by whatever the oldest unordered batch has waited beyond this.
     pub const ORDERED_WITHIN: Duration = ms(2500);
     /// However late the order is, a lane seals a batch this often.
     pub const LONGEST_INTERVAL: Duration = ms(4000);
-    /// Signed batches are paced as if the interval were at least this, which may be set to zero.
-    pub const SHORTEST_PACE: Duration = ms(1);
     /// Senders are advised intervals this much longer than the lane needs, or a queue of their batches would never drain.
     pub const ADVICE_SLACK: f64 = 1.15;
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
-    pub const QUOTA_BURST: Duration = ms(500);
+    pub const QUOTA_BURST: Duration = ms(1000);
     /// A submission that has waited this much longer than the interval is refused (rule D5).
     pub const LONGEST_WAIT: Duration = ms(900);
 }
@@ -108,7 +104,9 @@ pub mod offers {
     use super::{Duration, ms};
 
     /// The most batches without a certificate. Voters keep room for two more than this.
-    pub const MOST_IN_FLIGHT: usize = 6;
+    pub const MOST_IN_FLIGHT: usize = 32;
+    /// The same while the votes on one of them are late, when more would only wait in the sockets.
+    pub const MOST_WHILE_LATE: usize = 6;
     /// A connection loses nothing, so an offer is repeated only in case its receiver dropped it.
     pub const OFFER_AGAIN: Duration = ms(2000);
     /// How often a peer's new connections bring it the offers again that it may have missed.
