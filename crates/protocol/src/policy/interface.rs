@@ -19,6 +19,7 @@ use super::hidden_decisions::HiddenDecisions;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
+use super::outage::Outage;
 use super::parameters::ordering::views::VOTE_DELAY;
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
@@ -42,6 +43,7 @@ pub(crate) struct Policy {
     offers: Offers,
     view_timer: ViewTimer,
     unordered: Unordered,
+    outage: Outage,
     complaints: Complaints,
     leader_election: LeaderElection,
     hidden_decisions: HiddenDecisions,
@@ -74,6 +76,7 @@ impl Policy {
             offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
+            outage: Outage::default(),
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
             hidden_decisions: HiddenDecisions::new(env),
@@ -331,7 +334,7 @@ impl Policy {
     /// Whether to give such a proposal up, if there is no help.
     pub fn withdraws(&mut self, env: &mut Env, since: Duration) -> bool {
         let timeout = self.view_timer.timeout(env, &self.links);
-        self.early_tips.withdraws(env, since, timeout)
+        self.early_tips.withdraws(env, since.max(self.outage.held_at), timeout)
     }
 
     /// The leader to name in a proposal that is being made in `view`.
@@ -354,7 +357,7 @@ impl Policy {
         if let Some(newest) = views.last().filter(|_| self.tuning.leader_last != Some(false)) {
             self.offers.leader = Some(newest.leaders[0]);
         }
-        for it in views.iter().filter(|it| it.view > View(0)) {
+        for it in views.iter().filter(|it| it.view > View(0) && it.instance > self.outage.stale) {
             // A leader that withdraws in time is not at fault.
             if self.complaints.covers(env, 0, it.instance) {
                 self.leader_election.on_failure(env, it.instance, it.leaders[0]);
@@ -382,6 +385,10 @@ impl Policy {
         let next = views.first().filter(|it| !env.rules.has_leader(it.view));
         self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
         self.unordered.on_certified(env, certified);
+        if self.outage.holds(env, &self.links, self.unordered.waited_since(), head) {
+            self.unordered.restart(env.now);
+            self.view_timer.forgive(env);
+        }
 
         let timeout = self.view_timer.timeout(env, &self.links);
         let due = self.unordered.due(env, timeout);
@@ -398,10 +405,12 @@ impl Policy {
         // Nobody names the leaders of later views, and the next turn of the rotation deserves its try.
         let reach = |view| if view == 0 { last } else { head.plus(env.window()) };
         (0..expired).for_each(|view| self.complaints.make(env, view, reach(view)));
+        let mut left = self.complaints.upheld(env);
+        left.0[0] = left.0[0].max(self.outage.stale);
         // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
         match ViewTimer::refuses(env, timeout, due) {
             true => Complaint::of_all(last),
-            false => self.complaints.upheld(env),
+            false => left,
         }
     }
 
@@ -436,6 +445,9 @@ impl Policy {
             ViewMessage::Propose(proposal) => {
                 if let Some(cut) = &proposal.compact {
                     self.unordered.on_proposal(from, message.instance, &cut.tips);
+                }
+                if message.view == View(0) {
+                    self.outage.on_proposal(env, message.instance);
                 }
                 if message.view == View(0) && self.tuning.watch_decisions != Some(false) {
                     self.hidden_decisions.on_proposal(env, from, message.instance);

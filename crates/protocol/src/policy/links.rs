@@ -153,6 +153,22 @@ impl Links {
         link.answers(env.now) && !called.is_some_and(|(it, time)| it.is_absent(env, peer, time))
     }
 
+    /// Whether more than f peers have sent nothing at all since a ping, and have had the time.
+    pub fn is_quorum_silent(&self, env: &Env) -> bool {
+        let deadline = |id: ValidatorId| {
+            self.roll_call.as_ref()?.deadline(id, self.links[id.index()].round_trip?)
+        };
+        let silent = env.thresholds.validators().filter_map(deadline).filter(|it| env.now >= *it);
+        silent.count() > env.thresholds.n - env.thresholds.q
+    }
+
+    /// Whether q validators, this one included, have sent anything after `time`.
+    pub fn has_heard_quorum_since(&self, env: &Env, time: Duration) -> bool {
+        let is_heard = |id| self.roll_call.as_ref().is_none_or(|it| it.heard_at(id) > time);
+        let heard = env.thresholds.validators().filter(|id| *id == env.me || is_heard(*id));
+        heard.count() >= env.thresholds.q
+    }
+
     /// Takes the leader that the next block waits for, and calls the roll if that is quiet.
     pub fn wait_for(&mut self, env: &mut Env, leader: Option<ValidatorId>) {
         let Some(roll_call) = &mut self.roll_call else { return };

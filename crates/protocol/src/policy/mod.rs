@@ -16,7 +16,7 @@
 //! | `turns` | whose batch that is |
 //! | `ticker` | when the lane ticks |
 //! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
-//! | `unordered`, `view_timer`, `complaints` | when to leave a leader view |
+//! | `unordered`, `view_timer`, `complaints`, `outage` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
 //! | `early_tips` | which batches a leader proposes without a certificate |
@@ -39,6 +39,7 @@ mod interface;
 mod leader_election;
 mod links;
 mod offers;
+mod outage;
 pub(crate) mod parameters;
 mod peer_selection;
 mod proof_sources;

@@ -45,6 +45,11 @@ impl RollCall {
         (peer.heard_at, peer.called_at) = (env.now, None);
     }
 
+    /// When the peer last sent anything.
+    pub fn heard_at(&self, id: ValidatorId) -> Duration {
+        self.peers[id.index()].heard_at
+    }
+
     pub fn on_ping(&mut self, env: &Env) {
         self.pinged_at = env.now;
         self.peers.iter_mut().for_each(|peer| _ = peer.called_at.get_or_insert(env.now));

@@ -92,6 +92,16 @@ impl Unordered {
         self.lanes.iter().filter_map(|lane| Some(lane.front()?.since))
     }
 
+    /// Since when the oldest certificate has waited.
+    pub fn waited_since(&self) -> Option<Duration> {
+        self.oldest().min()
+    }
+
+    /// Has every certificate begin its wait anew.
+    pub fn restart(&mut self, now: Duration) {
+        self.lanes.iter_mut().flatten().for_each(|it| it.since = now);
+    }
+
     /// By when an honest leader on a working network would have ordered more.
     pub fn due(&self, env: &Env, timeout: Duration) -> Option<Duration> {
         let (mut oldest, f) = (Vec::from_iter(self.oldest()), env.thresholds.f);
@@ -111,7 +121,7 @@ impl Unordered {
         timeout: Duration,
         leader: ValidatorId,
     ) -> ValidatorSet {
-        let (late_after, mut oldest) = (self.late_after(timeout), self.oldest().min());
+        let (late_after, mut oldest) = (self.late_after(timeout), self.waited_since());
         let (has_proposed, mut due) = (self.proposers.contains(leader), ValidatorSet::default());
         self.proposers.remove(leader);
         for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {

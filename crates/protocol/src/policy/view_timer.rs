@@ -82,6 +82,11 @@ impl ViewTimer {
         self.asynchronous = self.asynchronous.or(view.map(|view| (view, env.now)));
     }
 
+    /// The order was overdue through no leader's fault.
+    pub fn forgive(&mut self, env: &Env) {
+        (self.debt, self.counted) = (Duration::ZERO, (env.now, false));
+    }
+
     /// How many of each instance's leader views have had their time, if more was `due` to be ordered
     /// by then. The first has once the debt is half a timeout, and each other one gets a timeout
     /// beyond that. No debt arises while the first leaders are `passed_over` anyway.

@@ -38,6 +38,28 @@ fn a_dead_leader_costs_one_short_delay() {
 }
 
 #[test]
+fn the_loss_of_the_quorum_costs_the_open_instances_one_view_and_no_more() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::of(Shape { seed, ..Shape::of(11) });
+        cluster.set_regions([[5, 130, 120], [130, 5, 190], [120, 190, 5]]).run_for_blocks(1, 60);
+        let newest = cluster.stores(1).store().blocks().newest().unwrap().unwrap();
+        let leader = Decision::of(&newest).unwrap().cut.leader.0;
+        let lost = Vec::from_iter((2..11).filter(|id| *id != leader).take(4));
+        for _ in 0..20 + seed {
+            cluster.submit_any(1, 100);
+            cluster.run_for(MOMENT / 2);
+        }
+        lost.iter().for_each(|id| _ = cluster.kill(*id));
+        let during = cluster.submit_any(1, 100);
+        assert!(!cluster.run_for(8 * SECOND).is_saved(during));
+        lost.iter().for_each(|id| _ = cluster.start(*id));
+        let wait = wait_for(&mut cluster, during, 1);
+        assert!(wait < SECOND, "{wait:?}");
+        assert_eq!(cluster.run_for_blocks(1, 20).highest_view(), View(1));
+    }
+}
+
+#[test]
 fn with_a_view_timer_of_zero_the_asynchronous_views_decide() {
     let mut shape = Shape::of(4);
     shape.tuning.view_timeout_ms = Some(0);

@@ -187,6 +187,8 @@ pub mod views {
     pub const EARLY_PAUSES: (Duration, Duration) = (ms(320), ms(5000));
     /// A pause that begins this soon after the last is four times as long.
     pub const RELAPSE: Duration = ms(5000);
+    /// While no quorum is heard, a proposal is given up at this age, which is half of what rule T2 allows.
+    pub const STALE_PROPOSAL: Duration = ms(1000);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }
