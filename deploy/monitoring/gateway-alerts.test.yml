@@ -31,6 +31,7 @@ tests:
       - { series: 'tidelog_gateway_faulty_mirrors{instance="misled"}', values: 1x30 }
       - { series: 'tidelog_gateway_dissenting_signers{instance="misled"}', values: 0x30 }
       - { series: 'tidelog_gateway_lying_payer_keys{instance="cheated"}', values: 1x30 }
+      - { series: 'tidelog_gateway_broken_payments_total{instance="wronged"}', values: 0 1x29 }
       - { series: 'tidelog_gateway_behind_seconds{instance="behind"}', values: 0+30x30 }
       - { series: 'tidelog_gateway_takeovers_total{instance="contested"}', values: 0+2x30 }
       - { series: 'tidelog_gateway_full{instance="full"}', values: 1x30 }
@@ -63,6 +64,7 @@ tests:
           - { labels: '{alertname="GatewayLacksAttestations", instance="unattested"}', value: 1 }
           - { labels: '{alertname="GatewayMirrorLies", instance="misled"}', value: 1 }
           - { labels: '{alertname="GatewayPayerLies", instance="cheated"}', value: 1 }
+          - { labels: '{alertname="GatewayBrokenPayment", instance="wronged"}', value: 1 }
           - { labels: '{alertname="GatewayBehind", instance="behind"}', value: 1 }
           - { labels: '{alertname="GatewayTakesOverOften", instance="contested"}', value: 1 }
           - { labels: '{alertname="GatewayFull", instance="full"}', value: 1 }

@@ -72,6 +72,13 @@ groups:
           summary: "A mirror has misreported the log to {{ $labels.instance }}"
           description: The gateway's log names the mirror and the place. Tell its operator. Restart the gateway once that mirror is mended or unlisted.
 
+      - alert: GatewayBrokenPayment
+        expr: increase(tidelog_gateway_broken_payments_total[15m]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has read a payment that does not open"
+          description: It pays nothing, and is listed as unreadable. The gateway's log names its payer. Tell that firm, whose key may be stolen.
+
       - alert: GatewayPayerLies
         expr: tidelog_gateway_lying_payer_keys > 0
         labels: { severity: ticket }

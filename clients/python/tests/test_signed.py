@@ -66,11 +66,8 @@ def test_a_chain_of_blocks_gives_each_slot_the_kind_of_its_leaf():
 def test_an_envelope_is_read_as_published(published):
     topics = tuple(it.encode() for it in published["topics"])
     fields = published["key"].encode(), topics, published["data"].encode()
-    assert Envelope.parse(bytes.fromhex(published["bytes"])) == (
-        published["cancellation"],
-        *fields,
-        None,
-        False,
+    assert Envelope.parse(bytes.fromhex(published["bytes"])) == Envelope(
+        published["cancellation"], *fields
     )
 
 

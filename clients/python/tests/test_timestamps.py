@@ -1,4 +1,4 @@
-"""The published formats of protocol 5 (rules T3 and T7)."""
+"""The published formats of protocol 5 (rules T3, T7 and Y6)."""
 
 import json
 from pathlib import Path
@@ -13,10 +13,21 @@ from tidelog.proofs import Held, verified
 from tidelog.times import SlotTime
 from tidelog.topics import index_root
 
-VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors/timestamps.json").read_text())
-RECEIPTS = {it["name"]: (log, it) for log in VECTORS["receipts"] for it in log["cases"]}
-STATEMENTS = {it["name"]: it for it in VECTORS["statements"]["cases"]}
-REFUSALS = {"expired": "after its deadline", "cancellation": "has cancelled", "plain": "is plain"}
+FOLDER = Path(__file__).parents[3] / "docs/vectors"
+BOTH = [json.loads((FOLDER / it).read_text()) for it in ["timestamps.json", "disclosures.json"]]
+VECTORS = BOTH[0]
+RECEIPTS = {
+    it["name"]: (log, it) for file in BOTH for log in file["receipts"] for it in log["cases"]
+}
+STATEMENTS = {
+    it["name"]: (file["statements"], it) for file in BOTH for it in file["statements"]["cases"]
+}
+REFUSALS = {
+    "expired": "after its deadline",
+    "cancellation": "has cancelled",
+    "plain": "is plain",
+    "sealed": "has no disclosure",
+}
 
 
 def load(folder: Path, text: str) -> Cluster:
@@ -61,7 +72,7 @@ def test_checked_must_be_true_or_false(tmp_path: Path, odd: Any) -> None:
 
 @pytest.mark.parametrize("name", STATEMENTS)
 def test_each_statement_gets_its_published_verdict(tmp_path: Path, name: str) -> None:
-    case, published, path = STATEMENTS[name], VECTORS["statements"], tmp_path / "statement"
+    (published, case), path = STATEMENTS[name], tmp_path / "statement"
     cluster = load(tmp_path, published["cluster_files"][case["cluster_file"]])
     path.write_text("\n".join(published["lines"][it] for it in case["lines"]))
     if case["keys"] is None:

@@ -16,6 +16,7 @@ use tidelog_core::{
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
+use crate::view_key_choice::ViewKeyChoice;
 
 const ENCODED: &str = "base64:";
 /// What is percent-encoded in a key, beside all that is not ASCII, so that it is one harmless word.
@@ -76,6 +77,8 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     mirrors: MirrorChoice,
+    #[command(flatten)]
+    view_keys: ViewKeyChoice,
 }
 
 /// Who served the last page, and how many slots it holds.
@@ -85,6 +88,7 @@ pub async fn run(args: Args) -> Result<()> {
     start_log(WARNINGS, false)?;
     let cluster = args.access.load()?;
     let options = Options { failover: args.access.node.is_none(), ..Options::default() };
+    let options = args.view_keys.apply([&*args.access.cluster], options)?;
     let client =
         args.mirrors.client(&args.access, &cluster, options, &[Right::Read], args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
@@ -113,17 +117,18 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
     {
         let page = page.map_err(with_remedy)?;
         let (mut out, cluster) = (BufWriter::new(io::stdout().lock()), client.cluster());
-        for entry in page.entries.iter().filter(|it| it.position >= from).take(left as usize) {
+        end = Some((page.validator, page.retrieved));
+        for entry in page.into_all().iter().filter(|it| it.position >= from).take(left as usize) {
             print_entry(&mut out, entry, cluster.payers(), args.access.json, args.times)?;
             left -= 1;
         }
         out.flush()?;
-        end = Some((page.validator, page.retrieved));
     }
     Ok(end)
 }
 
 /// Without `json`, the payer and the key are joined to the position, where no data can imitate them.
+/// So is the reason of an unreadable payment.
 pub fn print_entry(
     out: &mut impl Write,
     entry: &Entry,
@@ -136,16 +141,29 @@ pub fn print_entry(
     if json {
         let mut line = in_json(position, entry.time, &data);
         match &entry.origin {
-            Origin::Payer { name, account, envelope } => {
-                describe(name, *account, envelope, &mut line)
+            Origin::Payer { name, account, envelope, disclosure } => {
+                describe(name, *account, envelope, &mut line);
+                disclosure.inspect(|it| line["disclosure"] = json!(it));
+            }
+            // It has none of the fields by which a script would book it.
+            Origin::Unreadable { name, account, sealed, reason } => {
+                let topics = Vec::from_iter(sealed.topics().map(printable));
+                line.as_object_mut().map(|it| it.remove("data"));
+                line["unreadable"] = json!({
+                    "payer": **name, "account": account, "topics": topics, "reason": reason.name(),
+                });
             }
             Origin::Unsigned(payment) => describe_unsigned(payment, &mut line),
             Origin::Plain => {}
         }
         writeln!(out, "{line}")
-    } else if let Origin::Payer { name, account, envelope } = &entry.origin {
+    } else if let Origin::Payer { name, account, envelope, .. } = &entry.origin {
         let (name, key) = (account_name(payers, name, *account), one_word(envelope.key()));
         writeln!(out, "{position}@{name}/{key} {}", printable(&data))
+    } else if let Origin::Unreadable { name, account, sealed, reason } = &entry.origin {
+        write!(out, "{position}!{} {}", reason.name(), account_name(payers, name, *account))?;
+        sealed.topics().try_for_each(|topic| write!(out, " {}", one_word(topic)))?;
+        writeln!(out)
     } else {
         writeln!(out, "{position} {}", printable(&data))
     }

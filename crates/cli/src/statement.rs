@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
-use tidelog_client::{Entry, Error, Options, Origin, PeriodError, Right, Select, text};
+use tidelog_client::{
+    Entry, Error, Options, Origin, PeriodError, Reason, Right, Select, ViewKeys, text,
+};
 use tidelog_core::{
-    Cluster, Digest, Envelope, Hasher, Heading, Signers, StatedPayment, StatementChecker,
-    StatementError, StatementLine, Timestamp, codec, decode_text,
+    Account, Cluster, Digest, Envelope, Hasher, Heading, Opened, Position, Sealed, Signers,
+    StatedPayment, StatementChecker, StatementError, StatementLine, Timestamp, codec, decode_text,
 };
 use tokio::time::{Instant, sleep};
 
@@ -18,6 +20,7 @@ use crate::mirror_choice::{MirrorChoice, SignerChoice};
 use crate::present_members::{PresentMembers, unconfirmed};
 use crate::read::{one_word, print_entry, printable};
 use crate::strict_json::parse;
+use crate::view_key_choice::ViewKeyChoice;
 
 /// How long it waits for the end of a period, and how often it asks meanwhile.
 const LONGEST_WAIT: Duration = Duration::from_secs(90);
@@ -39,13 +42,16 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     mirrors: MirrorChoice,
+    #[command(flatten)]
+    view_keys: ViewKeyChoice,
 }
 
-pub async fn run(Args { topic, since, until, access, mirrors }: Args) -> Result<()> {
+pub async fn run(Args { topic, since, until, access, mirrors, view_keys }: Args) -> Result<()> {
     start_log(WARNINGS, false)?;
     Envelope::check_topic(topic.as_bytes())?;
     let cluster = access.load()?;
     let options = Options { failover: access.node.is_none(), ..Options::default() };
+    let options = view_keys.apply([&*access.cluster], options)?;
     let client = mirrors.client(&access, &cluster, options, &[Right::Read], false).await?;
     let (deadline, mut has_waited) = (Instant::now() + LONGEST_WAIT, false);
     let mut statement = loop {
@@ -85,6 +91,7 @@ pub async fn verify(
     cluster: Cluster,
     signers: &SignerChoice,
     members: &PresentMembers,
+    view_keys: &ViewKeys,
 ) -> Result<()> {
     let json = members.access.json;
     let unproven = |error: StatementError| {
@@ -112,18 +119,33 @@ pub async fn verify(
     let chosen = signers.of(checker.cluster())?;
     checker.choose(chosen.clone());
     let (mut out, mut count, mut stated) = (BufWriter::new(io::stdout()), 0_u64, Digest::ZERO);
+    let mut unopened = 0_u64;
     for line in lines {
-        for StatedPayment { position, time, account, envelope } in
-            checker.take(line?).map_err(unproven)?
+        let payments = checker.take(line?).map_err(unproven)?;
+        let (payers, mut opener) =
+            (checker.cluster().payers(), view_keys.opener(checker.cluster()));
+        for StatedPayment { position, time, account, transaction, envelope, disclosure } in payments
         {
-            let name =
-                checker.cluster().payers().name(account).ok_or(Error::UnknownPayer(account))?;
-            let transaction = envelope.bytes().clone();
-            let origin = Origin::Payer { name: name.into(), account, envelope };
+            stated = add_to_digest(stated, (position, time, Some(account)), &transaction);
+            let name = payers.name(account).ok_or(Error::UnknownPayer(account))?.into();
+            let own = Sealed::parse(transaction.clone())
+                .map(|it| opener.judge(position, account, &it).map(|opened| (it, opened)));
+            // What is broken for the verifier's own party has not paid it, whatever is disclosed.
+            let origin = match (own.transpose().map_err(with_remedy)?, envelope) {
+                (Some((_, Ok(Opened { envelope, disclosure }))), _) => {
+                    Origin::Payer { name, account, envelope, disclosure: Some(disclosure) }
+                }
+                (None | Some((_, Err(Reason::Foreign))), Some(envelope)) => {
+                    Origin::Payer { name, account, envelope, disclosure }
+                }
+                (Some((sealed, Err(reason))), _) => {
+                    Origin::Unreadable { name, account, sealed, reason }
+                }
+                (None, None) => unreachable!("a payment is clear or sealed"),
+            };
             let entry = Entry { position, time, transaction, origin };
-            print_entry(&mut out, &entry, checker.cluster().payers(), json, true)?;
-            stated = add_to_digest(stated, &entry);
-            count += 1;
+            print_entry(&mut out, &entry, payers, json, true)?;
+            *(if entry.reason().is_some() { &mut unopened } else { &mut count }) += 1;
         }
     }
     let (epoch, cluster) = (checker.finish().map_err(unproven)?, checker.cluster());
@@ -139,10 +161,13 @@ pub async fn verify(
     let retired = epoch < checker.cluster().epoch();
     if json {
         let (topic, since, until) = (printable(&topic), since.to_string(), until.to_string());
-        let verdict = json!({
+        let mut verdict = json!({
             "valid": true, "topic": topic, "since": since, "until": until, "payments": count, "epoch": epoch,
             "retired": retired,
         });
+        if unopened > 0 {
+            verdict["sealed"] = unopened.into();
+        }
         writeln!(out, "{verdict}")?;
     } else {
         let keys = match retired {
@@ -152,9 +177,11 @@ pub async fn verify(
             false => String::new(),
         };
         let (topic, noun) = (one_word(&topic), if count == 1 { "payment" } else { "payments" });
+        let sealed =
+            if unopened > 0 { format!(" and {unopened} still sealed") } else { String::new() };
         writeln!(
             out,
-            "valid and complete: the topic {topic} has {count} {noun} from {since} until {until}{keys}"
+            "valid and complete: the topic {topic} has {count} {noun}{sealed} from {since} until {until}{keys}"
         )?;
     }
     Ok(out.flush()?)
@@ -169,7 +196,7 @@ async fn read_again(
 ) -> Result<Digest> {
     let (topic, since, until) =
         (Some(heading.topic.clone()), Some(heading.since), Some(heading.until));
-    let mut client = members.client(cluster, Options::default()).await?;
+    let mut client = members.client(cluster, Options::default()).await?.without_view_keys()?;
     if let Some(chosen) = chosen {
         client =
             client.confirming(&Vec::from_iter(chosen.iter().map(|it| it.id)), chosen.agree())?;
@@ -177,15 +204,20 @@ async fn read_again(
     let (mut reader, mut digest) =
         (client.entries(Select { topic, since, until, ..Select::default() }), Digest::ZERO);
     while let Some(page) = reader.next().await {
-        digest = page?.entries.iter().fold(digest, add_to_digest);
+        for it in page?.into_all() {
+            digest = add_to_digest(digest, (it.position, it.time, it.account()), &it.transaction);
+        }
     }
     ensure!(reader.is_period_over(), "the period is not over");
     Ok(digest)
 }
 
-fn add_to_digest(before: Digest, entry: &Entry) -> Digest {
-    let fields = codec::encode(&(entry.position, entry.time, entry.account(), entry.payer()));
-    Hasher::new(&before.0).bytes(&fields).bytes(&entry.transaction).finish()
+fn add_to_digest(
+    before: Digest,
+    fields: (Position, Option<Timestamp>, Option<Account>),
+    transaction: &[u8],
+) -> Digest {
+    Hasher::new(&before.0).bytes(&codec::encode(&fields)).bytes(transaction).finish()
 }
 
 /// The next line that is not blank.

@@ -8,20 +8,24 @@ use std::io::{self, BufReader, Read, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
-use tidelog_client::{Client, Error, Options, Right, text};
-use tidelog_core::{Account, Cluster, Digest, Envelope, Meaning, Receipt, Timestamp, decode_text};
+use tidelog_client::{Client, Error, Options, Reason, Right, ViewKeys, text};
+use tidelog_core::{
+    Account, Cluster, Digest, Effect, Envelope, Meaning, Receipt, Timestamp, decode_text,
+};
 use tidelog_store::durable::replace_file;
 
 use crate::access::with_remedy;
 use crate::mirror_choice::SignerChoice;
 use crate::present_members::{Doubt, PresentMembers, unconfirmed};
 use crate::read::{account_name, describe, describe_unsigned, one_word, printable};
-use crate::statement;
 use crate::strict_json::parse;
 use crate::submit::open;
+use crate::{statement, view_key_choice};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,6 +36,10 @@ pub struct Args {
     // file. Turn it on for a stranger's receipt of a former epoch. See journal/clients-across-epochs.md.
     #[arg(long)]
     renew: bool,
+    /// Judge sealed payments as the party with the keys in this file does. That opens those which
+    /// lack a disclosure, and finds those which are broken for it. It can be repeated
+    #[arg(long, env = "TIDELOG_VIEW_KEYS", value_name = "FILE")]
+    view_keys: Vec<PathBuf>,
     #[command(flatten)]
     members: PresentMembers,
     #[command(flatten)]
@@ -40,7 +48,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     let cluster = Arc::new(args.members.access.load_undamaged().await?);
-    let mut judge = Judge { cluster, args: &args, client: None };
+    let view_keys = view_key_choice::only_named(&cluster, &args.view_keys)?;
+    let mut judge = Judge { cluster, args: &args, client: None, view_keys };
     let name = args.receipt.display();
     let not_a_receipt = |problem: &dyn std::fmt::Display| {
         // The parser quotes what it does not know, and a liar may have written that.
@@ -64,6 +73,7 @@ pub async fn run(args: Args) -> Result<()> {
             Arc::unwrap_or_clone(judge.cluster),
             &args.signers,
             &args.members,
+            &judge.view_keys,
         )
         .await;
     }
@@ -118,6 +128,7 @@ struct Judge<'a> {
     args: &'a Args,
     cluster: Arc<Cluster>,
     client: Option<Client>,
+    view_keys: ViewKeys,
 }
 
 impl Judge<'_> {
@@ -162,12 +173,27 @@ impl Judge<'_> {
                 why.lines().next().unwrap_or_default()
             ));
         }
-        self.cluster.verify(receipt).and_then(|()| receipt.meaning()).map_err(|error| {
-            anyhow!(
-                "{name} does not prove position {position}: {error}\n\
+        let id = self.cluster.committee.id();
+        let meaning = self.cluster.verify(receipt).and_then(|()| receipt.disclosed(&id)).map_err(
+            |error| {
+                anyhow!(
+                    "{name} does not prove position {position}: {error}\n\
                  remedy: if {file} is the right cluster, do not count this transaction as saved"
-            )
-        })
+                )
+            },
+        )?;
+        let Meaning::Sealed(account, sealed, effect) = receipt.meaning()? else {
+            return Ok(meaning);
+        };
+        let opened = self.view_keys.opener(&self.cluster).judge(position, account, &sealed);
+        match opened.map_err(with_remedy)? {
+            Ok(opened) => Ok(effect.meaning(account, opened.envelope)),
+            Err(Reason::Foreign) => Ok(meaning),
+            Err(Reason::Broken) => bail!(
+                "broken: the payment at {position} does not open with these view keys, though it is for their party\n\
+                 remedy: do not count it as paid, and tell its payer"
+            ),
+        }
     }
 
     async fn renew(&mut self, receipt: Receipt) -> Result<Receipt> {
@@ -196,7 +222,15 @@ impl Judge<'_> {
         let (position, acks, epoch) = (receipt.position(), receipt.acks().len(), receipt.epoch());
         let time = receipt.time();
         let Receipt { slot, index, transaction, .. } = receipt;
-        let (id, retired) = (Digest::of(&transaction), epoch < self.cluster.epoch());
+        // A payment's id is that of its envelope, whether or not that was sealed.
+        let envelope = match &meaning {
+            Meaning::Payment(_, it) | Meaning::Cancellation(_, it) | Meaning::Expired(_, it) => {
+                it.bytes()
+            }
+            _ => &transaction,
+        };
+        let (was_sealed, id) = (*envelope != transaction, Digest::of(envelope));
+        let retired = epoch < self.cluster.epoch();
         let mut object = json!({
             "valid": true, "id": id, "slot": slot, "index": index, "acks": acks, "epoch": epoch, "retired": retired,
         });
@@ -213,6 +247,9 @@ impl Judge<'_> {
             Meaning::Plain => format!("valid: {saved}: {}", start_of(&transaction)),
             Meaning::Payment(account, envelope) => {
                 let (payer, key) = describe(account, &envelope, &mut object)?;
+                if was_sealed {
+                    object["data"] = STANDARD.encode(envelope.data()).into();
+                }
                 let (times, data) =
                     (with_deadline(time, "by", &envelope), start_of(&envelope.data()));
                 format!("valid: paid by {payer} under the key {key}{times}, {saved}: {data}")
@@ -226,7 +263,22 @@ impl Judge<'_> {
                 let times = with_deadline(time, "after", &envelope);
                 format!("cancelled: {payer} pays nothing under the key {key}{times}, {saved}")
             }
-            Meaning::Sealed(..) => format!("sealed: an envelope that is not opened, {saved}"),
+            Meaning::Sealed(account, sealed, effect) => {
+                let payer = payers.name(account).ok_or(Error::UnknownPayer(account))?;
+                let topics = Vec::from_iter(sealed.topics().map(printable));
+                object.as_object_mut().map(|it| it.remove("id"));
+                // It may be broken for its payee, whose script may only look for its own topic.
+                (object["sealed"], object["topics"]) = (true.into(), json!([]));
+                (object["payer"], object["account"]) = (payer.into(), json!(account));
+                object["sealed_topics"] = json!(topics);
+                let what = match effect {
+                    Effect::Pays => "an envelope",
+                    Effect::Cancels => "a cancellation",
+                    Effect::Expires => "an envelope that has missed its deadline",
+                };
+                let payer = account_name(payers, payer, account);
+                format!("sealed: {payer} has signed {what}, {saved}; the receipt has no disclosure")
+            }
             Meaning::Unsigned(payment) => {
                 ensure!(
                     payment.validity().contains(slot),

@@ -3,8 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use tidelog_client::Options;
-use tidelog_core::ViewKeyFile;
+use tidelog_client::{Options, ViewKeys};
+use tidelog_core::{Cluster, ViewKeyFile};
+
+/// The keys of a verifier, which opens nothing unasked: a verdict must not depend on what
+/// lies beside the cluster file.
+pub fn only_named(cluster: &Cluster, files: &[PathBuf]) -> Result<ViewKeys> {
+    let mut options = Options { sealed: true, ..Options::default() };
+    for path in files {
+        options.view_keys.extend(ViewKeyFile::read(path)?.keys);
+    }
+    Ok(ViewKeys::new(cluster, options.into())?)
+}
 
 #[derive(clap::Args)]
 pub struct ViewKeyChoice {
@@ -17,7 +27,7 @@ pub struct ViewKeyChoice {
     // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
     // journal/reading-sealed-payments.md.
     #[arg(long)]
-    pub sealed: bool,
+    sealed: bool,
 }
 
 impl ViewKeyChoice {

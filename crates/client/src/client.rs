@@ -321,6 +321,13 @@ impl Client {
         Ok(clone)
     }
 
+    /// A clone on the same connections, whose reads list every sealed payment as unreadable.
+    pub fn without_view_keys(&self) -> Result<Self, Error> {
+        let (mut clone, options) = (self.clone(), Options { sealed: true, ..Options::default() });
+        clone.validators.view_keys = Arc::new(ViewKeys::new(&self.cluster(), options.into())?);
+        Ok(clone)
+    }
+
     /// A clone with connections of its own. Readers that are not polled fill their connection's
     /// flow-control window, and would hold up the receipts of a pipeline that shared it.
     pub fn separate(&self) -> Self {

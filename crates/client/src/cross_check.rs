@@ -8,7 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Meaning, Position, Slot};
+use tidelog_core::{Effect, Meaning, Position, Slot};
 use tokio::time::Instant;
 
 use crate::read::{Scope, narrow};
@@ -92,6 +92,8 @@ impl CrossCheck {
 }
 
 fn payments(page: &Page) -> impl Iterator<Item = (Position, Bytes)> {
-    let payments = page.meanings().filter(|(.., meaning)| matches!(meaning, Meaning::Payment(..)));
+    let payments = page.meanings().filter(|(.., meaning)| {
+        matches!(meaning, Meaning::Payment(..) | Meaning::Sealed(.., Effect::Pays))
+    });
     payments.map(|(position, transaction, _)| (position, transaction.clone()))
 }

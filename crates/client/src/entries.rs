@@ -14,7 +14,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tidelog_core::{Account, Meaning, NodeId, Payment, Slot, Timestamp, ValidatorId};
+use tidelog_core::{
+    Account, Effect, Meaning, NodeId, Opened, Payment, Slot, Timestamp, ValidatorId,
+};
 use tokio::time::Instant;
 
 use crate::counting::Counter;
@@ -78,6 +80,8 @@ impl Default for Select {
 pub struct Entries {
     /// In the log's order. There may be none.
     pub entries: Vec<Entry>,
+    /// The sealed payments among them that the client's view keys do not open, likewise (rule Y5).
+    pub unreadable: Vec<Entry>,
     /// The slot after those, from which another read can resume.
     pub next: Slot,
     /// How long the validator says that its prefix is. The log may be longer. In a verified current read
@@ -94,11 +98,24 @@ pub struct Entries {
     pub stream: u64,
 }
 
+impl Entries {
+    /// The entries and the unreadable payments together, in the log's order.
+    pub fn into_all(self) -> Vec<Entry> {
+        let mut all = self.entries;
+        if !self.unreadable.is_empty() {
+            all.extend(self.unreadable);
+            all.sort_by_key(|it| it.position);
+        }
+        all
+    }
+}
+
 /// A read of entries in progress. Every reader finds the same ones in a slot, wherever it started.
 pub struct EntryReader {
     source: Source,
     reader: Reader,
     unsigned: bool,
+    needs_view_keys: bool,
     since: Option<Timestamp>,
     until: Option<Timestamp>,
     /// Whether the slots of those two have yet to be looked for.
@@ -138,6 +155,7 @@ impl EntryReader {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
             counter: Counter::new(&source.validators, from),
             names: HashMap::new(),
+            needs_view_keys: source.topic.is_some(),
             unsigned,
             unjudged: None,
             since,
@@ -162,6 +180,13 @@ impl EntryReader {
     pub fn keep_only(mut self, wanted: impl Fn(&Payment) -> bool + Send + Sync + 'static) -> Self {
         (self.source.wanted, self.source.memos) = (Box::new(wanted), None);
         self
+    }
+
+    /// Has it fail with [`Error::NoViewKeys`] where a read by topic would, for a reader that keeps
+    /// nothing of unreadable payments and never comes back to them.
+    #[must_use]
+    pub fn needing_view_keys(self) -> Self {
+        Self { needs_view_keys: true, ..self }
     }
 
     /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
@@ -248,6 +273,7 @@ impl EntryReader {
             let (next, validator) = (self.from, self.source.validators.home());
             let last = Entries {
                 entries: Vec::new(),
+                unreadable: Vec::new(),
                 next,
                 retrieved,
                 current: self.current,
@@ -263,7 +289,8 @@ impl EntryReader {
         let entries = page.entries.extract_if(.., |entry| entry.position.slot < next);
         let entries =
             entries.filter(|it| copy(it).is_none_or(|(slot, it)| counter.counts(slot, it)));
-        let judged = Entries { entries: entries.collect(), next, ..*page };
+        let unreadable = page.unreadable.extract_if(.., |it| it.position.slot < next).collect();
+        let judged = Entries { entries: entries.collect(), unreadable, next, ..*page };
         counter.passed(next);
         (self.from, self.has_given_page) = (next, true);
         self.unjudged.take_if(|page| page.next == next);
@@ -287,7 +314,7 @@ impl EntryReader {
             // The counter has to look back, which can take hours. Pages that were not taken meanwhile would
             // fill the connection's window, and stop the look back and every other read on it.
             self.reader.interrupt();
-            if page.entries.len() <= CROWDED_ENTRIES {
+            if page.entries.len() + page.unreadable.len() <= CROWDED_ENTRIES {
                 let copies = page.entries.iter().filter_map(copy);
                 let prepared = self.counter.prepare(&self.source, (from, page.next), copies);
                 return prepared.await.map(Some);
@@ -309,7 +336,10 @@ impl EntryReader {
         let reached =
             page.times.iter().find(|(_, time)| self.until.is_some_and(|it| time.get() >= Some(it)));
         self.source.end = self.source.end.or(reached.map(|(slot, _)| *slot));
-        let (mut entries, end) = (Vec::new(), self.source.end);
+        let (mut entries, mut unreadable, end) = (Vec::new(), Vec::new(), self.source.end);
+        let Validators { epochs, view_keys, .. } = &self.source.validators;
+        let (members, view_keys) = (epochs.members(), view_keys.clone());
+        let mut opener = view_keys.opener(&members.cluster);
         for (position, transaction, meaning) in page.meanings() {
             let time = page.time(position.slot);
             if (time.is_some() && time < self.since) || end.is_some_and(|end| position.slot >= end)
@@ -318,7 +348,20 @@ impl EntryReader {
             }
             let origin = match meaning {
                 Meaning::Payment(account, envelope) => {
-                    Origin::Payer { name: self.name(account)?, account, envelope }
+                    Origin::Payer { name: self.name(account)?, account, envelope, disclosure: None }
+                }
+                Meaning::Sealed(account, sealed, Effect::Pays) => {
+                    let name = self.name(account)?;
+                    let opened = match self.needs_view_keys {
+                        true => opener.open_wanted(position, account, &sealed)?,
+                        false => opener.open(position, account, &sealed)?,
+                    };
+                    match opened {
+                        Ok(Opened { envelope, disclosure }) => {
+                            Origin::Payer { name, account, envelope, disclosure: Some(disclosure) }
+                        }
+                        Err(reason) => Origin::Unreadable { name, account, sealed, reason },
+                    }
                 }
                 Meaning::Unsigned(it) if self.unsigned && (self.source.wanted)(&it) => {
                     Origin::Unsigned(it)
@@ -326,13 +369,18 @@ impl EntryReader {
                 Meaning::Plain if self.unsigned => Origin::Plain,
                 _ => continue,
             };
-            entries.push(Entry { position, time, transaction: transaction.clone(), origin });
+            let (list, transaction) = match &origin {
+                Origin::Payer { envelope, .. } => (&mut entries, envelope.bytes().clone()),
+                Origin::Unreadable { .. } => (&mut unreadable, transaction.clone()),
+                _ => (&mut entries, transaction.clone()),
+            };
+            list.push(Entry { position, time, transaction, origin });
         }
         // Callers count an entry's own bytes, and its page may be thousands of times as large.
-        entries.iter_mut().for_each(Entry::detach);
+        entries.iter_mut().chain(&mut unreadable).for_each(Entry::detach);
         let Page { next, retrieved, current, validator, landmark, stream, .. } = *page;
         let (next, retrieved) = end.map_or((next, retrieved), |end| (next.min(end), end));
-        Ok(Entries { entries, next, retrieved, current, validator, landmark, stream })
+        Ok(Entries { entries, unreadable, next, retrieved, current, validator, landmark, stream })
     }
 
     fn name(&mut self, account: Account) -> Result<Arc<str>, Error> {

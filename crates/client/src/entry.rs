@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidelog_core::{Account, Envelope, Payment, Position, Timestamp};
+use tidelog_core::{Account, Disclosure, Envelope, Payment, Position, Sealed, Timestamp};
+
+use crate::Reason;
 
 /// A payment, or in an [unsigned](crate::Select::unsigned) read also a plain transaction.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,7 +14,7 @@ pub struct Entry {
     pub position: Position,
     /// The agreed time of its block, unless that is from before the log had one (rule T3).
     pub time: Option<Timestamp>,
-    /// Its bytes in the log.
+    /// Its bytes in the log, or the envelope that they hold if they are sealed and were opened.
     pub transaction: Bytes,
     /// Where it comes from.
     pub origin: Origin,
@@ -29,6 +31,20 @@ pub enum Origin {
         account: Account,
         /// The transaction, parsed.
         envelope: Envelope,
+        /// What opens it for anybody, if it is sealed in the log.
+        disclosure: Option<Disclosure>,
+    },
+    /// It is a sealed payment that this reader cannot open. Only
+    /// [`Entries::unreadable`](crate::Entries::unreadable) lists such a one, and it has no key and no data.
+    Unreadable {
+        /// The payer's name.
+        name: Arc<str>,
+        /// Which of that payer's accounts has signed it.
+        account: Account,
+        /// The transaction, parsed.
+        sealed: Sealed,
+        /// Why it was not opened.
+        reason: Reason,
     },
     /// It is the first valid copy of a payment from before the cut-over, which anybody can have made.
     Unsigned(Payment),
@@ -40,10 +56,14 @@ impl Entry {
     /// Gives it bytes of its own, so that it no longer keeps the page that it came in.
     pub(crate) fn detach(&mut self) {
         const PARSED: &str = "the same bytes were parsed before";
+        if self.disclosure().is_some() {
+            return;
+        }
         self.transaction = Bytes::copy_from_slice(&self.transaction);
         let copy = || self.transaction.clone();
         match &mut self.origin {
             Origin::Payer { envelope, .. } => *envelope = Envelope::parse(copy()).expect(PARSED),
+            Origin::Unreadable { sealed, .. } => *sealed = Sealed::parse(copy()).expect(PARSED),
             Origin::Unsigned(payment) => *payment = Payment::parse(copy()).expect(PARSED),
             Origin::Plain => {}
         }
@@ -51,12 +71,28 @@ impl Entry {
 
     /// The name of the payer that has signed it.
     pub fn payer(&self) -> Option<&str> {
-        if let Origin::Payer { name, .. } = &self.origin { Some(name) } else { None }
+        match &self.origin {
+            Origin::Payer { name, .. } | Origin::Unreadable { name, .. } => Some(name),
+            _ => None,
+        }
     }
 
     /// The account that has paid. Together with the key, that identifies a payment.
     pub fn account(&self) -> Option<Account> {
-        if let Origin::Payer { account, .. } = &self.origin { Some(*account) } else { None }
+        match self.origin {
+            Origin::Payer { account, .. } | Origin::Unreadable { account, .. } => Some(account),
+            _ => None,
+        }
+    }
+
+    /// What opens this one payment for anybody, if it is sealed in the log.
+    pub fn disclosure(&self) -> Option<Disclosure> {
+        if let Origin::Payer { disclosure, .. } = self.origin { disclosure } else { None }
+    }
+
+    /// Why it was not opened, if it is unreadable.
+    pub fn reason(&self) -> Option<Reason> {
+        if let Origin::Unreadable { reason, .. } = self.origin { Some(reason) } else { None }
     }
 
     /// The deadline that the payment has kept, if it had one (rule T7).
@@ -69,7 +105,7 @@ impl Entry {
         match &self.origin {
             Origin::Payer { envelope, .. } => Some(envelope.key()),
             Origin::Unsigned(payment) => Some(payment.key()),
-            Origin::Plain => None,
+            Origin::Unreadable { .. } | Origin::Plain => None,
         }
     }
 
@@ -78,6 +114,7 @@ impl Entry {
         match &self.origin {
             Origin::Payer { envelope, .. } => envelope.topics().collect(),
             Origin::Unsigned(payment) => payment.topics().collect(),
+            Origin::Unreadable { sealed, .. } => sealed.topics().collect(),
             Origin::Plain => Vec::new(),
         }
     }
@@ -87,6 +124,7 @@ impl Entry {
         match &self.origin {
             Origin::Payer { envelope, .. } => envelope.data(),
             Origin::Unsigned(payment) => payment.data(),
+            Origin::Unreadable { .. } => Bytes::new(),
             Origin::Plain => self.transaction.clone(),
         }
     }

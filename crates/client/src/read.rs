@@ -359,6 +359,7 @@ pub(crate) fn narrow(page: &mut Page, topic: &[u8]) {
                 Some(Meaning::Payment(_, payment) | Meaning::Expired(_, payment)) => {
                     payment.listed_under().any(|it| it == topic)
                 }
+                Some(Meaning::Sealed(_, sealed, _)) => sealed.listed_under().any(|it| it == topic),
                 _ => false,
             };
             if is_listed {

@@ -8,8 +8,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use tidelog_api::{Member, Overview, ReadRequest, StatusRequest, present};
 use tidelog_core::{
-    Ack, Block, Cluster, Digest, Heading, MirrorList, Mirrors, NodeId, Position, Signature, Slot,
-    SlotProof, StatementChecker, StatementError, StatementLine, Timestamp, Verifier, codec,
+    Ack, Block, Cluster, Digest, Heading, MirrorList, Mirrors, NodeId, Position, Sealed, Signature,
+    Slot, SlotProof, StatedPayment, StatementChecker, StatementError, StatementLine, Timestamp,
+    Verifier, codec,
 };
 
 use crate::audit::Auditor;
@@ -125,16 +126,36 @@ impl StatementWriter {
         loop {
             let slot = match self.add(line.clone()) {
                 Err(StatementError::Disputed(slot)) => slot,
-                outcome => return Ok(outcome?),
+                outcome => return self.disclose(&outcome?),
             };
             let proof = Box::new(whole_slot(&self.validators, slot).await?);
             self.add(StatementLine::Faulty { slot, proof })?;
         }
     }
 
-    fn add(&mut self, line: StatementLine) -> Result<(), StatementError> {
-        self.payments += self.checker.take(line.clone())?.len() as u64;
+    /// Returns the period's payments in `line`.
+    fn add(&mut self, line: StatementLine) -> Result<Vec<StatedPayment>, StatementError> {
+        let payments = self.checker.take(line.clone())?;
+        self.payments += payments.len() as u64;
         self.unsent.push_back(line);
+        Ok(payments)
+    }
+
+    /// Puts what opens these `payments` before the last line, which has brought them. The checker
+    /// returns none of the slots on either side of the period, so those stay sealed.
+    fn disclose(&mut self, payments: &[StatedPayment]) -> Result<(), Error> {
+        let mut opener = self.validators.view_keys.opener(self.checker.cluster());
+        let mut disclosures = Vec::new();
+        for StatedPayment { position, account, transaction, .. } in payments {
+            if let Some(sealed) = Sealed::parse(transaction.clone())
+                && let Ok(opened) = opener.open_wanted(*position, *account, &sealed)?
+            {
+                disclosures.push((*position, opened.disclosure));
+            }
+        }
+        if !disclosures.is_empty() {
+            self.unsent.insert(self.unsent.len() - 1, StatementLine::Disclosures(disclosures));
+        }
         Ok(())
     }
 }

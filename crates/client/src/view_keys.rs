@@ -70,7 +70,7 @@ impl ViewKeys {
     }
 
     /// Whether it holds a key of any party that the charter lists.
-    pub fn has_a_party(&self) -> bool {
+    fn has_a_party(&self) -> bool {
         self.loaded.lock().has_a_party
     }
 
@@ -109,7 +109,7 @@ impl ViewKeys {
 
     /// What opens the payments of `cluster`. It keeps a little for each slot, so use one for a page.
     pub fn opener<'a>(&'a self, cluster: &'a Cluster) -> Opener<'a> {
-        Opener { keys: self, cluster, payer: None, has_reloaded: false }
+        Opener { keys: self, cluster, payer: None, has_reloaded: false, has_a_party: false }
     }
 
     /// Gives a verified `receipt` its disclosure, if it is sealed and these keys open it.
@@ -140,6 +140,8 @@ pub struct Opener<'a> {
     /// That of the last slot.
     payer: Option<(Slot, PayerView<'a>)>,
     has_reloaded: bool,
+    /// As it was before that slot was opened. Another thread may have read the first key since.
+    has_a_party: bool,
 }
 
 impl Opener<'_> {
@@ -161,6 +163,7 @@ impl Opener<'_> {
             if is_stale {
                 self.reload()?;
             }
+            self.has_a_party = keys.has_a_party();
             let parties = cluster.party_lists().at(slot);
             self.payer = Some((slot, keys.keyring.of_payer(parties, name, account)));
         }
@@ -190,10 +193,23 @@ impl Opener<'_> {
         sealed: &Sealed,
     ) -> Result<Result<Opened, Reason>, Error> {
         match self.open(position, account, sealed)? {
-            Err(Reason::Foreign) if !self.keys.options.sealed && !self.keys.has_a_party() => {
+            Err(Reason::Foreign) if !self.keys.options.sealed && !self.has_a_party => {
                 Err(Error::NoViewKeys(position))
             }
             opened => Ok(opened),
+        }
+    }
+
+    /// The same for a verifier. Without any key it has no opinion, so every payment is foreign.
+    pub fn judge(
+        &mut self,
+        position: Position,
+        account: Account,
+        sealed: &Sealed,
+    ) -> Result<Result<Opened, Reason>, Error> {
+        match self.keys.keyring.is_empty() {
+            true => Ok(Err(Reason::Foreign)),
+            false => self.open(position, account, sealed),
         }
     }
 

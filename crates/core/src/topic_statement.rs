@@ -13,9 +13,10 @@ use serde::{Deserialize, Serialize};
 use crate::codec::{self, blob};
 use crate::{
     Account, Ack, Attestation, AttestedPage, AttestedStream, Attester, Block, Body, Charter,
-    Checkpoint, Claim, ClaimedSlot, Cluster, Digest, Envelope, Handover, HandoverError, KeyNumber,
-    Meaning, MirrorList, NodeId, Position, ProofError, Signers, SignersError, Slot, SlotKind,
-    SlotProof, SlotTime, Timestamp, TopicIndex, TopicPage, verify_acks,
+    Checkpoint, Claim, ClaimedSlot, Cluster, Digest, Disclosure, Effect, Envelope, Handover,
+    HandoverError, KeyNumber, Listed, Meaning, MirrorList, NodeId, Position, ProofError, Sealed,
+    Signers, SignersError, Slot, SlotKind, SlotProof, SlotTime, Timestamp, TopicIndex, TopicPage,
+    verify_acks,
 };
 
 /// What a statement is about.
@@ -64,6 +65,8 @@ pub enum StatementLine {
         /// The batch, with a chain that covers it.
         proof: Box<SlotProof>,
     },
+    /// What opens some of the period's payments in the next line, by rising position (rule Y6).
+    Disclosures(Vec<(Position, Disclosure)>),
 }
 
 impl StatementLine {
@@ -97,6 +100,8 @@ pub enum StatementError {
     Disputed(Slot),
     #[error("slot {0} does not prove a payer's key faulty")]
     NotFaulty(Slot),
+    #[error("its disclosure for {0} opens no payment of the period in the next line")]
+    FalseDisclosure(Position),
     #[error(transparent)]
     Signers(#[from] SignersError),
     #[error("a handover proof in it is false: {0}")]
@@ -114,8 +119,12 @@ pub struct StatedPayment {
     pub time: Option<Timestamp>,
     /// Who pays.
     pub account: Account,
-    /// The transaction.
-    pub envelope: Envelope,
+    /// Its bytes in the log.
+    pub transaction: Bytes,
+    /// What they say, unless they are sealed and the statement does not disclose them.
+    pub envelope: Option<Envelope>,
+    /// What has opened them, if they are sealed.
+    pub disclosure: Option<Disclosure>,
 }
 
 /// A proven slot, with its time.
@@ -138,6 +147,8 @@ pub struct StatementChecker {
     is_complete: bool,
     /// The payments of a new cluster's first moments, which belong to its first time.
     untimed: Vec<StatedPayment>,
+    /// Those of the line before.
+    disclosures: Vec<(Position, Disclosure)>,
     /// The blocks that were proven last, and the epoch of their acks.
     attested: (AttestedStream, u64),
     faulty: BTreeSet<(Account, KeyNumber)>,
@@ -169,6 +180,7 @@ impl StatementChecker {
             has_time: false,
             is_complete: false,
             untimed: Vec::new(),
+            disclosures: Vec::new(),
             attested: Default::default(),
             faulty: BTreeSet::new(),
             oldest_epoch: u64::MAX,
@@ -192,6 +204,11 @@ impl StatementChecker {
         let slots = match line {
             _ if self.is_complete => return Err(StatementError::Misplaced),
             StatementLine::Statement(_) => return Err(StatementError::Misplaced),
+            StatementLine::Disclosures(list) => {
+                let rises = !list.is_empty() && list.is_sorted_by(|one, next| one.0 < next.0);
+                let is_alone = std::mem::replace(&mut self.disclosures, list).is_empty();
+                return (rises && is_alone).then(Vec::new).ok_or(StatementError::Misplaced);
+            }
             StatementLine::Handover(proof) => self.follow(&proof).map(|()| Vec::new()),
             StatementLine::Mirrors(list) => self.take_mirrors(&list).map(|()| Vec::new()),
             StatementLine::Faulty { slot, proof } => {
@@ -204,6 +221,18 @@ impl StatementChecker {
         }?;
         let mut payments = Vec::new();
         slots.into_iter().try_for_each(|slot| self.count(slot, &mut payments))?;
+        for (position, disclosure) in std::mem::take(&mut self.disclosures) {
+            let open = |place: usize| {
+                let StatedPayment { account, transaction, .. } = &payments[place];
+                let sealed = Sealed::parse(transaction.clone())?;
+                Some((place, sealed.open(&self.heading.cluster, *account, &disclosure).ok()?))
+            };
+            let found = payments.binary_search_by_key(&position, |it| it.position).ok();
+            let (place, opened) =
+                found.and_then(open).ok_or(StatementError::FalseDisclosure(position))?;
+            (payments[place].envelope, payments[place].disclosure) =
+                (Some(opened.envelope), Some(disclosure));
+        }
         Ok(payments)
     }
 
@@ -242,13 +271,21 @@ impl StatementChecker {
             _ if self.has_time && time.is_none() => return Err(ProofError::Elsewhere.into()),
             _ => self.next = Some(slot.next()),
         }
-        for listed in payments {
-            if let Some(Meaning::Payment(account, envelope)) =
-                Meaning::of(kind, slot_time, &listed.transaction)
-            {
-                let position = Position { slot, index: listed.index };
-                self.untimed.push(StatedPayment { position, time, account, envelope });
-            }
+        for Listed { index, transaction } in payments {
+            let (account, envelope) = match Meaning::of(kind, slot_time, &transaction) {
+                Some(Meaning::Payment(account, envelope)) => (account, Some(envelope)),
+                Some(Meaning::Sealed(account, _, Effect::Pays)) => (account, None),
+                _ => continue,
+            };
+            let (position, disclosure) = (Position { slot, index }, None);
+            self.untimed.push(StatedPayment {
+                position,
+                time,
+                account,
+                transaction,
+                envelope,
+                disclosure,
+            });
         }
         let Some(time) = time else { return Ok(()) };
         found.extend(self.untimed.drain(..).filter(|_| (*since..*until).contains(&time)));

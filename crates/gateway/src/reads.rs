@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
-use tidelog_core::{Envelope, Position, Slot, Timestamp};
+use tidelog_core::{Envelope, Position, Sealed, Slot, Timestamp};
 use tokio::time::Instant;
 
 use crate::Refusal;
@@ -32,6 +32,9 @@ const TIME_BYTES: usize = 26;
 /// What its account adds, and its deadline beyond the 8 bytes that the envelope has for that.
 const ACCOUNT_BYTES: usize = 4;
 const DEADLINE_BYTES: usize = TIME_BYTES - 8;
+/// What its disclosure adds, in hex. A batch is filled by its sealed lengths, which cover that.
+const DISCLOSURE_BYTES: usize = 66;
+const _: () = assert!(DISCLOSURE_BYTES <= Sealed::OVERHEAD_BYTES);
 // A payer's name has up to 40 bytes.
 const _: () = assert!(
     ENTRY_FRAME_BYTES + TIME_BYTES + ACCOUNT_BYTES + DEADLINE_BYTES + 40
@@ -45,6 +48,8 @@ const BEYOND_THE_LOG: Position = Position { slot: Slot(1 << 53), index: 0 };
 /// Consecutive entries.
 pub struct Page {
     pub entries: Vec<Entry>,
+    /// The sealed payments among them that the gateway cannot open. They count towards a page's limit.
+    pub unreadable: Vec<Entry>,
     /// Its index is 0, unless the page ends inside a batch.
     pub next: Position,
     pub retrieved: Slot,
@@ -53,6 +58,7 @@ pub struct Page {
 
 /// What a reader has returned, up to the slot `next`, and no page has had.
 struct Ahead {
+    /// The unreadable ones too.
     entries: Vec<Entry>,
     next: Slot,
     retrieved: Slot,
@@ -208,8 +214,8 @@ impl Cursor {
         self.has_gap = true;
         self.forks.admit(&more, self.follows, &mut self.checked_request).await?;
         (self.has_gap, ahead.is_period_over) = (false, self.reader.is_period_over());
-        ahead.entries.extend(more.entries.into_iter().filter(|it| it.position >= self.from));
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
+        ahead.entries.extend(more.into_all().into_iter().filter(|it| it.position >= self.from));
         self.told_at = Instant::now();
         Ok(true)
     }
@@ -287,7 +293,7 @@ impl Cursor {
             // The last source may lag, and a page that was cut short must not look like the end.
             self.ahead.retrieved = self.ahead.retrieved.max(self.reader.proven_length());
         }
-        let entries = Vec::from_iter(self.ahead.entries.drain(..length));
+        let mut entries = Vec::from_iter(self.ahead.entries.drain(..length));
         self.ahead.entries.shrink_to_fit();
         let Ahead { next, retrieved, current, .. } = self.ahead;
         let following = self.ahead.entries.first().map(|it| it.position);
@@ -295,7 +301,8 @@ impl Cursor {
         let inside = following.filter(splits);
         let between = Position { slot: following.map_or(next, |it| it.slot), index: 0 };
         self.from = self.from.max(inside.unwrap_or(between));
-        Page { entries, next: self.from, retrieved, current }
+        let unreadable = entries.extract_if(.., |it| it.reason().is_some()).collect();
+        Page { entries, unreadable, next: self.from, retrieved, current }
     }
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.
@@ -320,11 +327,12 @@ impl Cursor {
 /// At least what `entry` takes in protobuf.
 fn framed_bytes(entry: &Entry) -> usize {
     let beyond = match &entry.origin {
-        Origin::Payer { name, envelope, .. } => {
+        Origin::Payer { name, envelope, disclosure, .. } => {
             let deadline = envelope.not_after().map_or(0, |_| DEADLINE_BYTES);
             let key = envelope.key_as_text().len() - envelope.key().len();
-            name.len() + ACCOUNT_BYTES + deadline + key
+            name.len() + ACCOUNT_BYTES + deadline + key + disclosure.map_or(0, |_| DISCLOSURE_BYTES)
         }
+        Origin::Unreadable { name, .. } => name.len() + ACCOUNT_BYTES,
         _ => 0,
     };
     entry.transaction.len() + ENTRY_FRAME_BYTES + beyond + entry.time.map_or(0, |_| TIME_BYTES)

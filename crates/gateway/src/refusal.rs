@@ -172,6 +172,8 @@ pub enum Refusal {
          unsigned payments there too, which name no payer"
     )]
     BeforeCutOver,
+    #[error("{0}; put the party's keys in the gateway's view.keys, and try again")]
+    Unopened(String),
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
     Cluster(String),
     #[error(
@@ -216,6 +218,7 @@ impl Refusal {
             | Self::Stuck(..)
             | Self::Denied(_)
             | Self::Unconfirmed(_)
+            | Self::Unopened(_)
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::ReadFailed(_)
@@ -230,6 +233,9 @@ impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         match error {
             tidelog_client::Error::BeforeCutOver => Self::BeforeCutOver,
+            tidelog_client::Error::LacksViewKey { .. } | tidelog_client::Error::NoViewKeys(_) => {
+                Self::Unopened(error.to_string())
+            }
             tidelog_client::Error::Period(why) => Self::Invalid(format!("{why}; {}", why.remedy())),
             tidelog_client::Error::Unavailable { .. } => {
                 Self::Cluster(format!("{error}; {STALE_FILE_ADVICE}"))

@@ -44,6 +44,8 @@ impl Collector for SignerMetrics {
         }
         let epoch = self.0.cluster().epoch() as i64;
         show("epoch", "The newest epoch that it has proof of.", &ConstGauge::new(epoch))?;
+        let help = "Payments for its party that do not open, counted each time that one is read.";
+        show("broken_payments", help, &ConstCounter::new(self.0.view_keys().broken_payments()))?;
         let help = "Reads by topic that have failed for lack of attestations.";
         show("unattested_reads", help, &ConstCounter::new(unattested_reads))
     }

@@ -38,6 +38,8 @@ struct Settings {
     token: Option<String>,
     timeout: f64,
     proofs: Option<PathBuf>,
+    view_key_files: Vec<PathBuf>,
+    sealed: bool,
 }
 
 #[pyclass(frozen, module = "tidelog._native")]
@@ -59,6 +61,8 @@ impl Client {
             token,
             timeout,
             proofs,
+            view_key_files,
+            sealed,
         } = settings;
         let cluster = py.detach(|| Cluster::parse(Path::new("the cluster file"), &cluster_file));
         let mut cluster = cluster.map_err(|error| PyValueError::new_err(error.to_string()))?;
@@ -84,6 +88,8 @@ impl Client {
         let options = Options {
             home: ValidatorId(home),
             proofs,
+            view_key_files,
+            sealed,
             mirror,
             signers,
             retry_bytes: stream::BACKLOG_BYTES,
@@ -104,6 +110,13 @@ impl Client {
         let _context = runtime(py)?.enter();
         let client = client.confirming(&Vec::from_iter(chosen.into_iter().map(NodeId)), agree);
         let client = client.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        Ok(Self(ProcessLocal::new(Patience { client, timeout: *timeout })))
+    }
+
+    /// A client whose reads give each sealed payment as the log has it.
+    fn without_view_keys(&self) -> PyResult<Self> {
+        let Patience { client, timeout } = self.0.get()?;
+        let client = client.without_view_keys().map_err(exception)?;
         Ok(Self(ProcessLocal::new(Patience { client, timeout: *timeout })))
     }
 

@@ -27,6 +27,9 @@ pub fn exception(error: Error) -> PyErr {
         }
         (_, Error::FalseAnswer { .. }) => Failure::new_err(("Unproven", text)),
         (_, Error::UnknownPayer(_)) => Failure::new_err(("UnknownPayer", text)),
+        (_, Error::LacksViewKey { .. } | Error::NoViewKeys(_)) => {
+            Failure::new_err(("LacksViewKey", format!("{text}; name the files as `view_keys`")))
+        }
         (_, Error::Setup(_) | Error::Size(_)) => PyValueError::new_err(text),
         (_, Error::Stopped) => PyRuntimeError::new_err(text),
         _ => PyTimeoutError::new_err(text),

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use pyo3::prelude::*;
-use tidelog_client::{Entry, Origin, Read, Select};
+use tidelog_client::{Entry, Read, Reason, Select};
 use tidelog_core::Position;
 
 use crate::patience::Patience;
@@ -31,27 +31,31 @@ pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyRe
     loop {
         let next = async { Some(reader.next().await.transpose()) };
         let Some(page) = patience.follow(next, has_topic).await? else { return Ok(()) };
-        give_in_parts(page.entries.into_iter().map(row), &outlet).await;
+        give_in_parts(page.into_all().into_iter().map(row), &outlet).await;
     }
 }
 
 /// A slot, an index and a time in milliseconds. Then a signed payment's data with what else it
 /// has, or any other transaction whole.
 type Row = (u64, u32, Option<u64>, Data, Option<Signed>);
-/// A payer's name, the account, the key, the topics, and a deadline in milliseconds.
-type Signed = (String, u16, Data, Vec<Data>, Option<u64>);
+/// A payer's name, the account, the key, the topics, a deadline in milliseconds, the disclosure,
+/// and the reason if it is unreadable. The data is then the sealed transaction.
+type Signed = (String, u16, Data, Vec<Data>, Option<u64>, Option<Data>, Option<&'static str>);
 
 fn row(entry: Entry) -> Row {
     let (slot, index) = (entry.position.slot.0, entry.position.index);
     let millis = entry.time.map(Into::into);
-    let Origin::Payer { name, account, envelope } = &entry.origin else {
+    let Some((name, account)) = entry.payer().zip(entry.account()) else {
         return (slot, index, millis, Data(entry.transaction), None);
     };
-    let copy = |bytes| Data(Bytes::copy_from_slice(bytes));
-    let topics = envelope.topics().map(copy).collect();
-    let not_after = envelope.not_after().map(Into::into);
-    let signed = (name.to_string(), account.0, copy(envelope.key()), topics, not_after);
-    (slot, index, millis, Data(envelope.data()), Some(signed))
+    let copy = |bytes: &[u8]| Data(Bytes::copy_from_slice(bytes));
+    let (key, topics) = (copy(entry.key().unwrap_or_default()), entry.topics());
+    let topics = topics.into_iter().map(copy).collect();
+    let (not_after, reason) = (entry.not_after().map(Into::into), entry.reason().map(Reason::name));
+    let disclosure = entry.disclosure().map(|it| copy(&it.0));
+    let signed = (name.into(), account.0, key, topics, not_after, disclosure, reason);
+    let data = if reason.is_some() { entry.transaction } else { entry.data() };
+    (slot, index, millis, Data(data), Some(signed))
 }
 
 async fn give_in_parts<T>(mut rows: impl ExactSizeIterator<Item = T>, outlet: &Outlet)

@@ -3,10 +3,11 @@
 from .client import Client
 from .cluster import Cluster
 from .entries import Counted
-from .envelopes import Cancellation, SignedPayment
-from .errors import Expired, LaterEpoch, Refused, RetiredKeys, UnknownPayer, Unproven
+from .envelopes import Cancellation, SignedPayment, Unreadable
+from .errors import Expired, LacksViewKey, LaterEpoch, Refused, RetiredKeys, UnknownPayer, Unproven
 from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_cancellation, verify_payment
+from .sealing import ViewKeys
 from .statements import Statement, verify_statement
 from .unsigned import UnsignedPayment
 
@@ -18,6 +19,7 @@ __all__ = [
     "Entry",
     "Expired",
     "Gateway",
+    "LacksViewKey",
     "LaterEpoch",
     "Paid",
     "UnsignedPayment",
@@ -29,6 +31,8 @@ __all__ = [
     "Status",
     "UnknownPayer",
     "Unproven",
+    "Unreadable",
+    "ViewKeys",
     "verify",
     "verify_cancellation",
     "verify_payment",

@@ -7,7 +7,7 @@ from typing import Any, Generic, Literal, Self, TypedDict, TypeVar, final
 __all__ = ["Client", "Failure", "Intake", "Results", "Run", "TlsJob", "TlsJobs"]
 
 _T = TypeVar("_T")
-_Signed = tuple[str, int, bytes, list[bytes], int | None]
+_Signed = tuple[str, int, bytes, list[bytes], int | None, bytes | None, str | None]
 
 class _Settings(TypedDict):
     cluster_file: str
@@ -20,6 +20,8 @@ class _Settings(TypedDict):
     token: str | None
     timeout: float
     proofs: Path | None
+    view_key_files: list[Path]
+    sealed: bool
 
 class Failure(Exception): ...
 
@@ -67,6 +69,7 @@ class Client:
     @staticmethod
     def open(settings: _Settings) -> tuple[Client, list[str], TlsJobs]: ...
     def confirming(self, chosen: list[int], agree: int) -> Client: ...
+    def without_view_keys(self) -> Client: ...
     def stream(self, compact: bool) -> tuple[Intake, Results[Run]]: ...
     def handovers(self, epoch: int) -> str: ...
     def head(self) -> Results[int]: ...

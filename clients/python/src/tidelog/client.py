@@ -11,12 +11,12 @@ from threading import Thread
 from warnings import warn
 
 from .cluster import Cluster
-from .entries import Counted
-from .envelopes import MAX_TOPIC_BYTES, SignedPayment
+from .entries import Counted, warn_if_broken
+from .envelopes import MAX_TOPIC_BYTES, SignedPayment, Unreadable
 from .errors import Refused, RetiredKeys
 from .native import open_client, running
 from .proofs import Entry, Saved, by_receipt, verified
-from .statements import Statement, verify_statement
+from .statements import Statement, check_statement
 from .stream import stream, submit
 from .times import Time, in_rfc_3339, time_of
 from .tls import serve
@@ -41,6 +41,10 @@ class Client:
     It follows changes of the members and their keys by itself. `node` is a seat, whoever holds it, but
     `tls` goes by node id. Given a folder for `proofs`, it keeps the handover proofs across restarts.
 
+    It opens sealed payments with the files `view_keys`, and by default with `view.keys` beside the cluster
+    file. A read raises `LacksViewKey` if one of its own party's keys is missing. A read by topic does so
+    too if it has no key at all, unless the client is `sealed`.
+
     A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
     once, since its outcome is unknown.
 
@@ -52,6 +56,8 @@ class Client:
     # `proofs` gains that a restart never trusts retired keys again. Off because a library should write
     # nowhere unasked. Turn it on unless the cluster file is kept up to date. See
     # journal/clients-across-epochs.md.
+    # `sealed` gains the payers and times of a topic for a firm that is no party. Off because a payee that
+    # has mislaid its keys would pass over all its payments. See journal/reading-sealed-payments.md.
     def __init__(
         self,
         cluster: Cluster,
@@ -64,6 +70,8 @@ class Client:
         signers: Iterable[str | int] | None = None,
         agree: int | None = None,
         proofs: str | os.PathLike[str] | None = None,
+        view_keys: Iterable[str | os.PathLike[str]] | None = None,
+        sealed: bool = False,
     ):
         if node is None:
             if token is not None:
@@ -85,6 +93,14 @@ class Client:
             )
         if not cluster.text:
             raise ValueError("a client needs the whole cluster file: use `Cluster.load`")
+        if isinstance(view_keys, str):
+            raise TypeError(f"view keys are a list of files: write view_keys=[{view_keys!r}]")
+        key_files = [cluster.folder / "view.keys"] if cluster.folder else []
+        if view_keys is not None:
+            key_files = [Path(it).absolute() for it in view_keys]
+            # The native client passes over a file that does not exist.
+            for file in key_files:
+                file.stat()
         self._cluster = cluster
         self._native, ports, jobs = open_client(
             {
@@ -98,6 +114,8 @@ class Client:
                 "token": token or None,
                 "timeout": timeout,
                 "proofs": None if proofs is None else Path(proofs).absolute(),
+                "view_key_files": key_files,
+                "sealed": sealed,
             }
         )
         contexts = tls if isinstance(tls, SSLContext) else dict(tls or {})
@@ -154,6 +172,7 @@ class Client:
         fresh = self.receipt(old.slot, old.index)
         claimed, proven = ((it.data, it.kind, it.slot_time) for it in (old, fresh))
         require(claimed == proven, "the log has something else there, so the receipt is forged")
+        fresh.disclosure = old.disclosure
         return fresh
 
     def verify_statement(
@@ -163,6 +182,7 @@ class Client:
         *,
         signers: Iterable[int] | None = None,
         agree: int | None = None,
+        on_unreadable: Callable[[Unreadable], object] = lambda _: None,
     ) -> Statement:
         """As `tidelog.verify_statement`, but it relies on no retired key: it reads the period again.
 
@@ -172,21 +192,32 @@ class Client:
         self.head()
         stated, proven = sha256(), sha256()
 
-        def note(payment: Counted) -> None:
-            stated.update(repr((payment, payment.time)).encode())
-            on_payment(payment)
+        def text(it: Counted | Unreadable) -> bytes:
+            return repr(
+                (it, it.time, it.transaction if isinstance(it, Unreadable) else b"")
+            ).encode()
+
+        def note(in_log: Counted | Unreadable, it: Counted | Unreadable) -> object:
+            stated.update(text(in_log))
+            return on_payment(it) if isinstance(it, Counted) else on_unreadable(it)
 
         cluster = self.cluster.accepting_retired_keys()
         chosen = None if signers is None else [*{*signers}]
-        it = verify_statement(cluster, path, note, signers=chosen, agree=agree)
+        it = check_statement(cluster, path, note, chosen, agree)
         reader = copy(self)
+        reader._native = self._native.without_view_keys()
         if chosen:
             try:
-                reader._native = self._native.confirming(chosen, agree or len(chosen))
+                reader._native = reader._native.confirming(chosen, agree or len(chosen))
             except ValueError as error:
                 raise RetiredKeys(str(error)) from None
-        for payment in reader.entries(topic=it.topic, since=it.since, until=it.until):
-            proven.update(repr((payment, payment.time)).encode())
+        for payment in reader.entries(
+            topic=it.topic,
+            since=it.since,
+            until=it.until,
+            on_unreadable=lambda it: proven.update(text(it)),
+        ):
+            proven.update(text(payment))
         is_true = stated.digest() == proven.digest()
         require(is_true, "the log has other payments in that period, so the statement is forged")
         return it
@@ -217,6 +248,7 @@ class Client:
         until: Time | None = None,
         unsigned: bool = False,
         memos: str | os.PathLike[str] | None = None,
+        on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its `payer`, `account` and `key`, and waits for more at the end.
 
@@ -229,6 +261,8 @@ class Client:
         An `unsigned` read also yields plain transactions, and the payments from before the cut-over. Any
         other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768
         slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
+
+        A sealed payment that the view keys do not open is not yielded, and goes to `on_unreadable`.
         """
         wanted = topic.encode() if isinstance(topic, str) else topic
         if wanted and len(wanted) > MAX_TOPIC_BYTES:
@@ -237,7 +271,9 @@ class Client:
         folder = Path(memos).absolute() if unsigned and memos is not None else None
         if folder:
             folder.mkdir(parents=True, exist_ok=True)
-        return self._entries(slot, wanted, unsigned, folder, [*map(in_rfc_3339, [since, until])])
+        return self._entries(
+            slot, wanted, unsigned, folder, [*map(in_rfc_3339, [since, until])], on_unreadable
+        )
 
     def head(self) -> int:
         """A slot that is later than all that was saved before this call."""
@@ -251,16 +287,27 @@ class Client:
         unsigned: bool,
         memos: Path | None,
         period: list[str | None],
+        on_unreadable: Callable[[Unreadable], object],
     ) -> Iterator[Counted]:
         with running(self._native.entries(first, topic, unsigned, memos, period)) as pages:
             for page in pages:
                 for slot, index, millis, data, signed in page:
                     time = time_of(millis) if millis else None
                     if signed:
-                        payer, account, key, topics, deadline = signed
+                        payer, account, key, topics, deadline, disclosure, reason = signed
+                        if reason:
+                            fields = payer, account, tuple(topics), reason, data
+                            on_unreadable(Unreadable(slot, index, time, *fields))
+                            continue
                         not_after = None if deadline is None else time_of(deadline)
                         paid = SignedPayment(
-                            payer, key, tuple(topics), data, account=account, not_after=not_after
+                            payer,
+                            key,
+                            tuple(topics),
+                            data,
+                            account=account,
+                            not_after=not_after,
+                            disclosure=disclosure,
                         )
                         yield Counted(slot, index, data, paid, time)
                     else:

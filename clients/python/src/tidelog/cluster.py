@@ -13,6 +13,7 @@ from nacl.signing import VerifyKey
 from .errors import LaterEpoch, RetiredKeys, UnknownPayer, Unproven
 from .handovers import SIGNATURE_BYTES, LastBlock, founding_extension, parse_handover
 from .hashing import digest
+from .parties import Parties
 from .untrusted import (
     Json,
     as_base64,
@@ -48,11 +49,12 @@ class Code(Protocol):
 
 
 class FormerCode(NamedTuple):
-    """That of an epoch which has ended before `end_slot`."""
+    """That of an epoch which has ended before `end_slot`, with its parties."""
 
     n: int
     k: int
     end_slot: int
+    parties: Parties
 
 
 @dataclass(frozen=True)
@@ -82,6 +84,9 @@ class Cluster:
     mirrors: frozenset[int] = field(default=frozenset(), compare=False)
     agree: int = field(default=0, compare=False)
     accepts_retired_keys: bool = field(default=False, compare=False)
+    parties: Parties = field(default=Parties(), repr=False, compare=False)
+    # The folder of its file, in which a `Client` looks for view keys.
+    folder: Path | None = field(default=None, repr=False, compare=False)
 
     @classmethod
     def load(cls, path: str | PathLike[str]) -> "Cluster":
@@ -94,7 +99,9 @@ class Cluster:
         if cluster.id.hex() != contents["fingerprint"]:
             raise ValueError(f"{path} does not match its fingerprint: get a fresh copy")
         try:
-            return replace(cluster.follow(decoded), text=decoded)
+            return replace(
+                cluster.follow(decoded), text=decoded, folder=Path(path).absolute().parent
+            )
         except Unproven as error:
             raise ValueError(
                 f"a `[[handover]]` in {path} is refused, since {error}: delete those tables, "
@@ -116,6 +123,8 @@ class Cluster:
             cluster_id = digest(b"tidelog/founding/", protocol, cluster_id, extension)
         listed = charter["rules"].get("payers", [])
         payers = {it["account"]: it["name"] for it in listed}
+        refuses = charter["rules"].get("refuse_other_topics", False)
+        parties = Parties.of(charter.get("party", []), refuses)
         addresses = [validator.get("client", "") for validator in validators]
         mirrors = {it["id"]: bytes.fromhex(it["signing_key"]) for it in charter.get("mirror", [])}
         return cls(
@@ -124,7 +133,8 @@ class Cluster:
             signing,
             addresses,
             payers,
-            _fingerprint(listed),
+            _fingerprint(listed, parties),
+            parties=parties,
             has_time_from_start=protocol >= TIMED,
             node_keys=dict(enumerate(signing)) | mirrors,
             mirrors=frozenset(mirrors),
@@ -170,20 +180,28 @@ class Cluster:
             epoch=charter.epoch,
             signing_keys=charter.signing_keys,
             payers={it["account"]: it["name"] for it in charter.payers},
-            payers_fingerprint=_fingerprint(charter.payers),
+            payers_fingerprint=_fingerprint(charter.payers, charter.parties),
+            parties=charter.parties,
             text=self.text and self.text + table,
             charter=charter.hash,
             node_keys=charter.validators | charter.mirrors,
             mirrors=frozenset(charter.mirrors),
             agree=charter.agree,
             retired={**self.retired, self.epoch: (replace(self, text="", retired={}), last)},
-            former_codes=(*self.former_codes, FormerCode(self.n, self.k, last.end_slot)),
+            former_codes=(
+                *self.former_codes,
+                FormerCode(self.n, self.k, last.end_slot, self.parties),
+            ),
         )
 
     def code_of(self, slot: int) -> Code:
         """That of the batch at `slot`, which stays if the number of validators changes (rule H12)."""
         former: list[Code] = [it for it in self.former_codes if slot < it.end_slot]
         return former[0] if former else self
+
+    def parties_at(self, slot: int) -> Parties:
+        """Those for which the payments at `slot` are sealed (rule Y2)."""
+        return next((it.parties for it in self.former_codes if slot < it.end_slot), self.parties)
 
     @property
     def n(self) -> int:
@@ -288,11 +306,14 @@ def has_signed(key: bytes, message: bytes, signature: bytes) -> bool:
     return True
 
 
-def _fingerprint(payers: list[dict[str, Any]]) -> bytes | None:
-    """That of a list of payers (rule X1), unless it is empty."""
+def _fingerprint(payers: list[dict[str, Any]], parties: Parties) -> bytes | None:
+    """That of the payers and the parties (rule X1), unless there are none."""
     fields: list[bytes | int] = []
     for payer in sorted(payers, key=lambda it: it["account"]):
         fields += [payer["account"], digest(payer["name"].encode()), len(payer["key"])]
         for key in payer["key"]:
             fields += [key["number"], bytes.fromhex(key["public"])]
-    return digest(b"tidelog/payers/", len(payers), *fields) if payers else None
+    fingerprint = digest(b"tidelog/payers/", len(payers), *fields)
+    if parties.listed:
+        return digest(b"tidelog/with-parties/", fingerprint, parties.body)
+    return fingerprint if payers else None

@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Iterator
 from datetime import datetime
 from typing import NamedTuple, Self
+from warnings import warn
 
 from .cluster import Cluster
-from .envelopes import Envelope, SignedPayment
+from .envelopes import Envelope, SignedPayment, Unreadable
 from .errors import Refused
 from .kinds import LEGACY, meaning
 from .proofs import Held, signed_payment
@@ -57,13 +58,20 @@ class Counted(_Fields):
         return self.payment.not_after if isinstance(self.payment, SignedPayment) else None
 
     @property
+    def disclosure(self) -> bytes | None:
+        """What opens this one payment for anybody, if it is sealed in the log."""
+        return self.payment.disclosure if isinstance(self.payment, SignedPayment) else None
+
+    @property
     def key(self) -> str | None:
         """That payer's key for it. Two read the same only if the payer lies."""
         return self.payment.key.decode(errors="replace") if self.payment and self.payer else None
 
 
-def counted(cluster: Cluster, log: Iterable[Held], *, unsigned: bool = False) -> Iterator[Counted]:
-    """What counts in some verified slots, as the specification has it. An `unsigned` log begins at slot 0."""
+def counted(
+    cluster: Cluster, log: Iterable[Held], *, unsigned: bool = False
+) -> Iterator[Counted | Unreadable]:
+    """What counts in some verified slots, with nothing opened. An `unsigned` log begins at slot 0."""
     seen = Deduplicator()
     for kind, entries, slot_time in log:
         time = time_of(slot_time.millis) if slot_time.millis else None
@@ -75,10 +83,20 @@ def counted(cluster: Cluster, log: Iterable[Held], *, unsigned: bool = False) ->
                     slot_time
                 ):
                     paid = signed_payment(cluster, kind, envelope)
-                    yield Counted(slot, index, paid.data, paid, time)
+                    if envelope.sealed:
+                        fields = paid.payer, paid.account, paid.topics
+                        yield Unreadable(slot, index, time, *fields, "foreign", data)
+                    else:
+                        yield Counted(slot, index, paid.data, paid, time)
                 case UnsignedPayment() as payment:
                     seen.forget_before(slot)
                     if (copy := ValidCopy.of(slot, payment)) and seen.remember(copy):
                         yield Counted(slot, index, payment.data, payment, time)
                 case "plain" if unsigned:
                     yield Counted(slot, index, data, None, time)
+
+
+def warn_if_broken(payment: Unreadable) -> None:
+    """What a reader does by default with a payment that it cannot open."""
+    if payment.reason == "broken":
+        warn(f"{payment.payer} has signed a broken payment, which pays nothing", stacklevel=2)

@@ -16,8 +16,8 @@ DEADLINE_BYTES = 8
 class Envelope(NamedTuple):
     """What uses up a key of its batch's account. A cancellation pays nothing.
 
-    A payment may have to count by the time `not_after`, in milliseconds (rule T7). Of one that
-    `is_sealed`, only that and the topics can be read.
+    A payment may have to count by the time `not_after`, in milliseconds (rule T7). Of one that is
+    still `sealed`, only that and the topics can be read. One that was opened has its `disclosure`.
     """
 
     is_cancellation: bool
@@ -25,7 +25,10 @@ class Envelope(NamedTuple):
     topics: tuple[bytes, ...]
     data: bytes
     not_after: int | None = None
-    is_sealed: bool = False
+    # The whole transaction, and how much of it is in the clear.
+    sealed: bytes = b""
+    clear_bytes: int = 0
+    disclosure: bytes | None = None
 
     @classmethod
     def parse(cls, transaction: bytes) -> "Envelope | None":
@@ -38,16 +41,17 @@ class Envelope(NamedTuple):
                 int.from_bytes(transaction[at : at + DEADLINE_BYTES]),
                 at + DEADLINE_BYTES,
             )
-        parts = None
+        parts, sealed, clear_bytes = None, b"", 0
         if kind in (PAYMENT, CANCELLATION, DUE):
             parts = key_topics_and_data(transaction, at)
         elif clear := _topics_and_rest(transaction, at):
             is_known = kind in (SEALED, SEALED_CANCELLATION, SEALED_DUE)
             parts = (b"", clear[0], b"") if is_known else None
+            sealed, clear_bytes = transaction, len(transaction) - len(clear[1])
         is_cancellation = kind in (CANCELLATION, SEALED_CANCELLATION)
         if parts is None or (is_cancellation and any(parts[1:])) or (not_after or 0) > LAST_MILLIS:
             return None
-        return cls(is_cancellation, *parts, not_after, is_sealed=not parts[0])
+        return cls(is_cancellation, *parts, not_after, sealed, clear_bytes)
 
     @classmethod
     def in_slot(cls, time: SlotTime, transaction: bytes) -> "Envelope | None":
@@ -65,7 +69,8 @@ class SignedPayment:
     """A payment that counts, from the `payer` of that name.
 
     A payer may have several accounts, and uses each `key` once in each. So it is the `account` and
-    the `key` that identify a payment. `not_after` is its deadline, if it had one.
+    the `key` that identify a payment. `not_after` is its deadline, if it had one. If it is sealed in the
+    log, its `disclosure` opens it for anybody.
     """
 
     payer: str
@@ -74,6 +79,25 @@ class SignedPayment:
     data: bytes
     account: int = field(kw_only=True)
     not_after: datetime | None = field(default=None, kw_only=True)
+    disclosure: bytes | None = field(default=None, kw_only=True, compare=False, repr=False)
+
+
+@dataclass(frozen=True, slots=True)
+class Unreadable:
+    """A sealed payment that was not opened. Do not book it.
+
+    It is "foreign" if it is between other parties, and "broken" if its payer has not sealed it as the
+    rules say. Only a `Client` and a statement know its sealed `transaction`.
+    """
+
+    slot: int
+    index: int
+    time: datetime | None
+    payer: str
+    account: int
+    topics: tuple[bytes, ...]
+    reason: str
+    transaction: bytes = field(default=b"", repr=False)
 
 
 @dataclass(frozen=True, slots=True)

@@ -27,6 +27,10 @@ class UnknownPayer(Exception):
     """A payment is proven to come from an account that is newer than the cluster file."""
 
 
+class LacksViewKey(Exception):
+    """A payment is sealed, and the view key that should open it is missing."""
+
+
 class Refused(Exception):
     """The server will not do this, and trying again would not help. `status` is HTTP's."""
 

@@ -2,7 +2,7 @@
 
 import time
 from base64 import b64decode
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import datetime
 from ssl import SSLContext
@@ -10,8 +10,8 @@ from typing import Any, Literal
 from urllib.parse import quote, urlencode
 
 from .cluster import Cluster
-from .entries import Counted
-from .envelopes import Envelope, SignedPayment
+from .entries import Counted, warn_if_broken
+from .envelopes import Envelope, SignedPayment, Unreadable
 from .errors import Refused
 from .port import PAUSE_SECONDS, Port
 from .times import Time, in_rfc_3339
@@ -85,6 +85,16 @@ class Status:
 def _status(answer: Any) -> Status:
     slot, index, receipt, reason = map(answer.get, ["slot", "index", "receipt", "reason"])
     return Status(answer["state"], slot, index, receipt, reason, **_times(answer))
+
+
+def _readable(
+    page: list[Counted | Unreadable], on_unreadable: Callable[[Unreadable], object]
+) -> Iterator[Counted]:
+    for it in page:
+        if isinstance(it, Unreadable):
+            on_unreadable(it)
+        else:
+            yield it
 
 
 def _path_of(key: str) -> str:
@@ -180,6 +190,7 @@ class Gateway:
         until: Time | None = None,
         current: bool = False,
         unsigned: bool = False,
+        on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
 
@@ -188,6 +199,8 @@ class Gateway:
 
         With `since` and `until` it yields only those with `since <= time < until`, and all of them if the log
         has reached `until`. That is refused if the log has no time there.
+
+        A sealed payment that the gateway cannot open is not yielded, and goes to `on_unreadable`.
         """
         end, period = BEYOND_THE_LOG, {"since": in_rfc_3339(since), "until": in_rfc_3339(until)}
         if current:
@@ -196,7 +209,7 @@ class Gateway:
         reached, stuck_since = slot, time.monotonic()
         while slot < end:
             entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **period)
-            yield from entries
+            yield from _readable(entries, on_unreadable)
             if not current:
                 # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
                 end = min(end, retrieved)
@@ -221,13 +234,14 @@ class Gateway:
         topic: str | None = None,
         since: Time | None = None,
         unsigned: bool = False,
+        on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         while True:
             entries, slot, end = self._page(
                 slot, topic, unsigned, current=False, since=in_rfc_3339(since)
             )
-            yield from entries
+            yield from _readable(entries, on_unreadable)
             if slot >= end:
                 time.sleep(PAUSE_SECONDS)
 
@@ -251,7 +265,7 @@ class Gateway:
 
     def _page(
         self, slot: int, topic: str | None, unsigned: bool, current: bool, **period: str | None
-    ) -> tuple[list[Counted], int, int]:
+    ) -> tuple[list[Counted | Unreadable], int, int]:
         flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
         wanted = None if topic is None else _one_topic(topic)
         query = {"from": slot, "topic": wanted, **period, **flags}
@@ -261,11 +275,24 @@ class Gateway:
             agreed, not_after = _times(it).values()
             if "payer" in it:
                 fields = it["payer"], it["key"].encode(), tuple(map(str.encode, it["topics"])), data
-                payment = SignedPayment(*fields, account=it["account"], not_after=not_after)
+                disclosure = bytes.fromhex(it.get("disclosure", "")) or None
+                payment = SignedPayment(
+                    *fields, account=it["account"], not_after=not_after, disclosure=disclosure
+                )
             return Counted(it["slot"], it["index"], data, payment, agreed)
 
-        def page(answer: Any) -> tuple[list[Counted], int, int]:
-            return [*map(entry, answer["entries"])], answer["next"], answer["retrieved"]
+        def unreadable(it: Json) -> Unreadable:
+            fields = it["payer"], it["account"], tuple(map(str.encode, it["topics"])), it["reason"]
+            return Unreadable(it["slot"], it["index"], _times(it)["time"], *fields)
+
+        def page(answer: Any) -> tuple[list[Counted | Unreadable], int, int]:
+            found: list[Counted | Unreadable] = [*map(entry, answer["entries"])]
+            found += map(unreadable, answer.get("unreadable", []))
+            return (
+                sorted(found, key=lambda it: (it.slot, it.index)),
+                answer["next"],
+                answer["retrieved"],
+            )
 
         path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
         return self._port.ask(path, page)

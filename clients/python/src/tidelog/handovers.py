@@ -3,11 +3,14 @@
 from typing import Any, NamedTuple
 
 from .hashing import ZERO, digest, join
+from .parties import Parties
 from .postcard import Reader, varint
 from .times import MINUTE_MILLIS, SlotTime
 from .untrusted import Json, require
 
 SIGNATURE_BYTES = 64
+# The protocol whose charters have an extension of named parts.
+WITH_PARTS = 5
 # What a number has added if an optional part follows: a block's table, minute or timing, or an
 # ack's epoch.
 HAS_TABLE, HAS_MINUTE, HAS_TIMING, HAS_EPOCH = 1 << 32, 1 << 33, 1 << 34, 1 << 16
@@ -27,6 +30,7 @@ class Charter(NamedTuple):
     validators: dict[int, bytes]
     mirrors: dict[int, bytes]
     agree: int
+    parties: Parties
 
 
 class LastBlock(NamedTuple):
@@ -108,12 +112,17 @@ def _charter(data: bytes) -> Charter:
         keys = it.several(lambda: {"number": it.number(), "public": it.fixed().hex()})
         return {"account": account, "name": name, "key": keys}
 
+    def part(extension: Reader) -> tuple[tuple[bytes, int], bytes]:
+        return (extension.blob(), extension.number()), extension.blob()
+
     cluster, epoch, previous = it.fixed(), it.number(), it.fixed()
-    _protocol, _window_and_leader_views = it.number(), it.fixed(2)
+    protocol, _window_and_leader_views = it.number(), it.fixed(2)
     seats, _coin_key, payers = it.several(seat), it.blob(), it.several(payer)
     mirrors, [agree] = dict(it.several(node)), it.fixed(1)
     _last_node, _first_leader, _keep_from = (it.number() for _ in range(3))
-    _extension = it.blob()
+    extension = Reader(it.blob())
+    parts = extension.several(lambda: part(extension)) if protocol == WITH_PARTS else []
+    parties = dict(parts).get((b"parties", 1))
     require(it.is_done, "something follows the charter")
     signing_keys = [key for _, key in seats]
     return Charter(
@@ -126,4 +135,5 @@ def _charter(data: bytes) -> Charter:
         dict(seats),
         mirrors,
         agree,
+        Parties.parse(parties) if parties else Parties(),
     )

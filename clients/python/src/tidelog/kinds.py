@@ -36,10 +36,11 @@ def meaning(
     """What `transaction` is in a slot of that kind and time, or None if readers pass over it.
 
     An envelope that it returns has used up its key. It may be a cancellation, or have expired.
+    One that is sealed has done so only if it opens.
     """
     if envelope := Envelope.in_slot(time, transaction):
         is_judged = envelope.not_after is None or time.is_checked or envelope.is_expired(time)
-        return envelope if kind >= COUNTED and is_judged and not envelope.is_sealed else None
+        return envelope if kind >= COUNTED and is_judged else None
     if unsigned := UnsignedPayment.parse(transaction):
         return unsigned if kind == LEGACY else None
     return None if kind == STALE else "plain"

@@ -17,6 +17,7 @@ from .hashing import ZERO, Branch, join, path_root, whole_branch
 from .kinds import COUNTED, LEGACY, kind_in, meaning
 from .order import BEYOND_EPOCH, ordered_header
 from .pages import Pages
+from .sealing import ViewKeys, unseal
 from .times import MINUTE_MILLIS, NO_TIME, SlotTime, leaf_time, time_of
 from .unsigned import UnsignedPayment
 from .untrusted import (
@@ -58,7 +59,7 @@ class Held(NamedTuple):
 class Saved:
     """A transaction whose position has been verified."""
 
-    __slots__ = ("_prove", "data", "index", "kind", "slot", "slot_time")
+    __slots__ = ("_prove", "data", "disclosure", "index", "kind", "slot", "slot_time")
 
     def __init__(
         self,
@@ -72,6 +73,8 @@ class Saved:
         require(meaning(kind, time, data) is not None, UNCOUNTED)
         self.slot, self.index, self.data, self._prove = slot, index, data, prove
         self.kind, self.slot_time = kind, time
+        # What opens it, if it is sealed and that is known.
+        self.disclosure: bytes | None = None
 
     @property
     def entry(self) -> Entry:
@@ -90,7 +93,13 @@ class Saved:
     def receipt(self) -> Json:
         """What proves this to anybody with the cluster file. It is put together at each call."""
         transaction, proof = b64encode(self.data).decode(), deepcopy(self._prove(self.index))
-        return {"slot": self.slot, "index": self.index, "transaction": transaction, "proof": proof}
+        receipt = {
+            "slot": self.slot,
+            "index": self.index,
+            "transaction": transaction,
+            "proof": proof,
+        }
+        return {**receipt, "disclosure": self.disclosure.hex()} if self.disclosure else receipt
 
     def __repr__(self) -> str:
         return f"Saved(slot={self.slot}, index={self.index}, data={self.data!r})"
@@ -110,16 +119,17 @@ def verify(cluster: Cluster, receipt: Json | str | bytes) -> Entry:
 
 
 def verify_payment(
-    cluster: Cluster, receipt: Json | str | bytes
+    cluster: Cluster, receipt: Json | str | bytes, *, view_keys: ViewKeys | None = None
 ) -> SignedPayment | UnsignedPayment:
     """The payment that a receipt shows to count, with its `payer` and its `key`.
 
     One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
     Raises `Unproven` also for a true receipt of a plain transaction, of a cancellation, or of a
-    payment that was ordered after its deadline.
+    payment that was ordered after its deadline. So it does for a sealed payment, unless the receipt
+    has its disclosure or `view_keys` open it, and for one that is broken for the party of those keys.
     """
     saved = verified(cluster, receipt)
-    match meaning(saved.kind, saved.slot_time, saved.data):
+    match _opened(cluster, saved, view_keys):
         case Envelope() as envelope:
             payment = signed_payment(cluster, saved.kind, envelope)
             if envelope.is_cancellation:
@@ -138,7 +148,7 @@ def verify_cancellation(cluster: Cluster, receipt: Json | str | bytes) -> Cancel
     Raises `Unproven` also for a true receipt of anything else.
     """
     saved = verified(cluster, receipt)
-    match meaning(saved.kind, saved.slot_time, saved.data):
+    match _opened(cluster, saved, None):
         case Envelope() as envelope if envelope.is_cancellation or not saved.counts:
             it = signed_payment(cluster, saved.kind, envelope)
             if envelope.is_cancellation:
@@ -147,11 +157,42 @@ def verify_cancellation(cluster: Cluster, receipt: Json | str | bytes) -> Cancel
     raise Unproven("the transaction is no cancellation, and no payment that was late")
 
 
+def _opened(
+    cluster: Cluster, saved: Saved, view_keys: ViewKeys | None
+) -> Envelope | UnsignedPayment | str | None:
+    """The meaning of `saved`, which is not sealed."""
+    found, account = meaning(saved.kind, saved.slot_time, saved.data), saved.kind - COUNTED
+    if not isinstance(found, Envelope) or not found.sealed:
+        return found
+    if view_keys:
+        parties, payer = cluster.parties_at(saved.slot), cluster.payer(account)
+        own = view_keys.open(cluster.id, parties, payer, account, found)
+        require(own != "broken", "the payment is broken for the party of these view keys")
+        if isinstance(own, Envelope):
+            return own
+    if not saved.disclosure:
+        raise Unproven("the transaction is sealed, and the receipt has no disclosure")
+    return disclosed(cluster, account, found, saved.disclosure)
+
+
+def disclosed(cluster: Cluster, account: int, envelope: object, disclosure: bytes) -> Envelope:
+    """What `envelope` holds, if it is a sealed one from `account` that `disclosure` opens."""
+    if isinstance(envelope, Envelope) and (it := unseal(cluster.id, account, envelope, disclosure)):
+        return it
+    raise Unproven("its disclosure does not open the transaction")
+
+
 def signed_payment(cluster: Cluster, kind: int, envelope: Envelope) -> SignedPayment:
     """The payment that `envelope` is in a counted slot of that kind."""
     account, fields = kind - COUNTED, (envelope.key, envelope.topics, envelope.data)
     not_after = None if envelope.not_after is None else time_of(envelope.not_after)
-    return SignedPayment(cluster.payer(account), *fields, account=account, not_after=not_after)
+    return SignedPayment(
+        cluster.payer(account),
+        *fields,
+        account=account,
+        not_after=not_after,
+        disclosure=envelope.disclosure,
+    )
 
 
 def verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
@@ -163,7 +204,7 @@ def verified(cluster: Cluster, receipt: Json | str | bytes) -> Saved:
 
 def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
     """The transaction of a receipt that holds."""
-    [kind] = as_object(receipt, ["slot", "index", "transaction", "proof"])["proof"]
+    [kind] = as_object(receipt, ["slot", "index", "transaction", "proof"], ["disclosure"])["proof"]
     require(kind in PARTS, f"{kind!r} is no kind of receipt")
     proof = as_object(receipt["proof"][kind], PARTS[kind])
     run = Run(as_number(receipt["index"]), [as_base64(receipt["transaction"])])
@@ -174,6 +215,10 @@ def by_receipt(cluster: Cluster, receipt: Any) -> Saved:
     else:
         [saved] = by_checkpoint(cluster, proof["log"], [run._replace(path=as_path(proof["path"]))])
     require(as_number(receipt["slot"]) == saved.slot, "the proof is about another slot")
+    if "disclosure" in receipt:
+        saved.disclosure = as_digest(receipt["disclosure"])
+        found = meaning(saved.kind, saved.slot_time, saved.data)
+        disclosed(cluster, saved.kind - COUNTED, found, saved.disclosure)
     return saved
 
 

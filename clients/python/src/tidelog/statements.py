@@ -12,11 +12,12 @@ from os import PathLike
 from .attested import as_node, attesters, block_part
 from .cluster import Cluster
 from .entries import Counted, counted
+from .envelopes import Envelope, Unreadable
 from .handovers import parse_handover
 from .hashing import digest
 from .kinds import COUNTED
 from .order import beat_of, block_hash, check_order_acks
-from .proofs import Held
+from .proofs import Held, disclosed, signed_payment
 from .reads import Slots
 from .times import MINUTE_MILLIS, as_millis, as_minute, block_time, time_of
 from .topics import index_root, topic_page
@@ -42,7 +43,8 @@ MIRRORS_AT_MINUTE, MIRRORS = 12, 13
 class Statement:
     """What a true and complete statement is about, and how many `payments` it has.
 
-    If it rests on `retired` keys, it is only as good as those are secret.
+    If it rests on `retired` keys, it is only as good as those are secret. The period has `sealed` more
+    payments, which the statement does not disclose.
     """
 
     topic: bytes
@@ -50,6 +52,7 @@ class Statement:
     until: datetime
     payments: int
     retired: bool
+    sealed: int = 0
 
 
 def verify_statement(
@@ -59,13 +62,30 @@ def verify_statement(
     *,
     signers: Iterable[int] | None = None,
     agree: int | None = None,
+    on_unreadable: Callable[[Unreadable], object] = lambda _: None,
 ) -> Statement:
     """Checks a file that `tidelog statement` has printed, offline and one line at a time.
 
     It calls `on_payment` with each payment once that is proven. Only its return shows that they are all:
     otherwise it raises `Unproven`. Attestations count from the listed mirrors, or else from `agree` of
-    the nodes with the ids `signers`, and by default from all of those.
+    the nodes with the ids `signers`, and by default from all of those. A sealed payment that the statement
+    does not disclose goes to `on_unreadable`.
     """
+
+    def hand_out(_: object, it: Counted | Unreadable) -> object:
+        return on_payment(it) if isinstance(it, Counted) else on_unreadable(it)
+
+    return check_statement(cluster, path, hand_out, signers, agree)
+
+
+def check_statement(
+    cluster: Cluster,
+    path: str | PathLike[str],
+    on_payment: Callable[[Counted | Unreadable, Counted | Unreadable], object],
+    signers: Iterable[int] | None,
+    agree: int | None,
+) -> Statement:
+    """The same, where `on_payment` gets each payment as the log has it, and then as it is disclosed."""
     if agree is not None and (signers is None or agree < 1):
         raise ValueError("`agree` is how many of `signers` must attest: name them, and at least 1")
     with open(path, "rb") as file:
@@ -74,17 +94,22 @@ def verify_statement(
         opening = file.peek(OPENING_BYTES)[:OPENING_BYTES].decode(encoding, "ignore")
         require(bool(OPENING.match(opening)), "it does not begin as a statement does")
         text = TextIOWrapper(file, encoding, newline="\n")
-        lines, count = _lines(text), 0
+        lines, count, sealed = _lines(text), 0, 0
         with untrusted():
             heading = as_object(next(lines), ["statement"])["statement"]
             checker = _Checker(cluster, heading, None if signers is None else {*signers}, agree)
         for payment in checker.payments(lines):
-            on_payment(payment)
-            count += 1
+            on_payment(payment, shown := checker.disclose(payment))
+            count, sealed = (
+                count + isinstance(shown, Counted),
+                sealed + isinstance(shown, Unreadable),
+            )
     # Its handovers may have come after the pages whose keys they retire.
     checker.cluster.refuse_retired_keys(checker.oldest_epoch)
     retired = checker.oldest_epoch < checker.cluster.epoch
-    return Statement(checker.topic, time_of(checker.since), time_of(checker.until), count, retired)
+    return Statement(
+        checker.topic, time_of(checker.since), time_of(checker.until), count, retired, sealed
+    )
 
 
 def _lines(text: TextIOWrapper) -> Iterator[Json]:
@@ -111,13 +136,35 @@ class _Checker:
         self._faulty = set[tuple[int, int]]()
         # The keys of the mirrors of epoch 0 and how many must agree, if the statement proves them.
         self._mirrors: tuple[dict[int, bytes], int] | None = None
+        # Those of the line before that have opened nothing yet, by position.
+        self._disclosures = dict[tuple[int, int], bytes]()
 
-    def payments(self, lines: Iterable[Json]) -> Iterator[Counted]:
+    def disclose(self, it: Counted | Unreadable) -> Counted | Unreadable:
+        """A payment that `payments` has just yielded, opened if the statement discloses it."""
+        if isinstance(it, Counted) or not (key := self._disclosures.pop((it.slot, it.index), None)):
+            return it
+        envelope = disclosed(self.cluster, it.account, Envelope.parse(it.transaction), key)
+        paid = signed_payment(self.cluster, COUNTED + it.account, envelope)
+        return Counted(it.slot, it.index, paid.data, paid, it.time)
+
+    def _take_disclosures(self, listed: object) -> None:
+        positions = []
+        for position, key in as_list(listed):
+            as_object(position, ["slot", "index"])
+            positions.append((as_number(position["slot"]), as_number(position["index"], 32)))
+            self._disclosures[positions[-1]] = as_digest(key)
+        rises = all(one < other for one, other in pairwise(positions))
+        require(rises and bool(positions), "its disclosures are none, or are out of order")
+
+    def payments(self, lines: Iterable[Json]) -> Iterator[Counted | Unreadable]:
         """Those of the period. The slots must run without a gap from one before it to one after it."""
         next_slot, untimed, has_time, is_complete = None, list[Held](), False, False
         with untrusted():
             for line in lines:
                 require(not is_complete, "a line follows its end")
+                if [*line] == ["disclosures"] and not self._disclosures:
+                    self._take_disclosures(line["disclosures"])
+                    continue
                 for slot, held in self._slots(line):
                     time = held.time.millis
                     if next_slot is None:
@@ -136,6 +183,7 @@ class _Checker:
                         yield from counted(self.cluster, untimed)
                     untimed, has_time = [], True
                     is_complete |= time >= self.until
+                require(not self._disclosures, "a disclosure opens no payment of the period")
         require(is_complete, "it ends before the period does")
 
     def _slots(self, line: Json) -> Iterable[tuple[int, Held]]:

@@ -36,6 +36,7 @@ use crate::access::{self, Access};
 use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
 use crate::state;
+use crate::view_key_choice::ViewKeyChoice;
 use database::{Database, is_passing, state_of};
 use names::Names;
 use seal::Unsealed;
@@ -84,6 +85,8 @@ pub struct Args {
     access: Access,
     #[command(flatten)]
     mirrors: MirrorChoice,
+    #[command(flatten)]
+    view_keys: ViewKeyChoice,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -91,14 +94,25 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 async fn connect_and_export(args: Args) -> Result<()> {
-    let Args { database, table: names, topic, unsigned, from, follow, state, access, mirrors } =
-        args;
+    let Args {
+        database,
+        table: names,
+        topic,
+        unsigned,
+        from,
+        follow,
+        state,
+        access,
+        mirrors,
+        view_keys,
+    } = args;
     start_log(WARNINGS, false)?;
     topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let proofs = state::proofs(state.clone());
     let cluster = access.load_with(proofs.as_ref())?;
     let memos = state::folder(state).map(|folder| folder.join(state::MEMOS));
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
+    let options = view_keys.apply([&*access.cluster], options)?;
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let table = Table { names: &names, source: &source };
     let mut export = Export {
@@ -250,7 +264,8 @@ impl Export<'_> {
         let select =
             Select { from, topic, follow, current: !follow, unsigned, ..Select::default() };
         let mut forks = self.client.fork_watch(position.landmark, follow);
-        let (mut reader, (sender, pages)) = (self.client.entries(select), mpsc::channel(1));
+        let mut reader = self.client.entries(select).needing_view_keys();
+        let (sender, pages) = mpsc::channel(1);
         let _reader = JoinSet::from_iter([async move {
             while let Ok(room) = sender.reserve().await {
                 room.send(next_page(&mut reader, &mut forks).await);

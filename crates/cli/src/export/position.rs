@@ -10,7 +10,7 @@ use super::names::Names;
 use super::seal::Unsealed;
 
 /// That of the tables' columns. `setup.rs` lists what each has added.
-pub const VERSION: i32 = 6;
+pub const VERSION: i32 = 7;
 
 pub struct Position {
     pub cluster: String,

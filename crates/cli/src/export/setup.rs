@@ -26,6 +26,7 @@ const ADDED_TO_ROWS: &[(i32, &str)] = &[
     (3, "time timestamptz"),
     (6, "account integer"),
     (6, "not_after timestamptz"),
+    (7, "disclosure bytea"),
 ];
 const ADDED_TO_POSITION: &[(i32, &str)] = &[
     (2, "version integer NOT NULL DEFAULT 1"),

@@ -1,4 +1,4 @@
-//! The two tables: NAME has a row for each entry, and NAME_position one row that says how far those go.
+//! The two tables: NAME has a row for each entry that is readable, and NAME_position one row that says how far those go.
 //!
 //! **NAME holds exactly the entries of the slots from `first_slot` to before `next_slot`**, but for those that
 //! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
@@ -22,8 +22,8 @@ use super::seal::{Catalogue, PASS_GUARDS};
 use crate::read::printable;
 
 const COLUMN_NAMES: &str =
-    "slot, index, key, topics, expiry, data, payer, time, account, not_after";
-const COLUMNS: [Type; 10] = [
+    "slot, index, key, topics, expiry, data, payer, time, account, not_after, disclosure";
+const COLUMNS: [Type; 11] = [
     Type::INT8,
     Type::INT4,
     Type::BYTEA,
@@ -34,6 +34,7 @@ const COLUMNS: [Type; 10] = [
     Type::TIMESTAMPTZ,
     Type::INT4,
     Type::TIMESTAMPTZ,
+    Type::BYTEA,
 ];
 /// What the rows of a binary `COPY` stand between.
 const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -200,10 +201,23 @@ impl Table<'_> {
             let [time, not_after] =
                 [entry.time, entry.not_after()].map(|it| Some(UNIX_EPOCH + it?.unix_time()));
             let account = entry.account().map(|it| i32::from(it.0));
-            let data = &entry.data()[..];
+            let (data, disclosure) = (&entry.data()[..], entry.disclosure());
+            let disclosure = disclosure.as_ref().map(|it| &it.0[..]);
             put_row(
                 &mut piece,
-                [&slot, &index, &key, &topics, &expiry, &data, &payer, &time, &account, &not_after],
+                [
+                    &slot,
+                    &index,
+                    &key,
+                    &topics,
+                    &expiry,
+                    &data,
+                    &payer,
+                    &time,
+                    &account,
+                    &not_after,
+                    &disclosure,
+                ],
             )?;
             if piece.len() >= PIECE_BYTES {
                 sink.send(piece.split()).await?;

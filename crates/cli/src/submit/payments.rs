@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::check_key;
-use tidelog_core::{Cluster, Envelope, Meaning, Position, Receipt, Slot, Timestamp};
+use tidelog_core::{Cluster, Digest, Envelope, Meaning, Position, Receipt, Slot, Timestamp};
 use tidelog_gateway::api::{Outcome, Payment, Reason, State};
 use tokio::sync::Mutex;
 
@@ -69,6 +69,7 @@ impl Terms {
 pub(super) struct Payer {
     /// It grows when a receipt is of a later epoch.
     cluster: Mutex<Cluster>,
+    cluster_id: Digest,
     gateway: Gateway,
     earlier: EarlierKeys,
     key: String,
@@ -86,6 +87,7 @@ impl Payer {
             earlier: EarlierKeys::load(cluster.committee.id())?,
             is_repeatable: key.is_some(),
             key: key.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
+            cluster_id: cluster.committee.id(),
             cluster: Mutex::new(cluster),
             topics,
             not_after,
@@ -114,10 +116,11 @@ impl Payer {
         let cluster = self.cluster.lock().await;
         // A retry may name fewer topics than the payment has.
         output.one(&receipt, |line| {
-            if let Some(Meaning::Payment(account, paid)) = receipt.meaning().ok()
+            if let Ok(Meaning::Payment(account, paid)) = receipt.disclosed(&self.cluster_id)
                 && let Some(payer) = cluster.payers().name(account)
             {
                 describe(payer, account, &paid, line);
+                line["id"] = Digest::of(paid.bytes()).to_string().into();
                 receipt.time().inspect(|time| line["time"] = time.to_string().into());
             }
         })
@@ -132,7 +135,10 @@ impl Payer {
         let fetch = async {
             let receipt = self.verified_receipt(&self.key).await?;
             let is_unpaid = |it: &Receipt| {
-                matches!(it.meaning(), Ok(Meaning::Cancellation(..) | Meaning::Expired(..)))
+                matches!(
+                    it.disclosed(&self.cluster_id),
+                    Ok(Meaning::Cancellation(..) | Meaning::Expired(..))
+                )
             };
             ensure!(receipt.as_ref().is_none_or(is_unpaid), "its receipt is that of a payment");
             Ok(receipt)
@@ -222,8 +228,9 @@ impl Payer {
             let number = output.progress.saved + output.progress.cancelled;
             match position {
                 Some(position) => {
-                    let saved = receipt.as_ref().map_or(envelope.bytes(), |it| &it.transaction);
-                    output.saved(number, &saved.clone(), position, receipt)?;
+                    let paid = receipt.as_ref().and_then(|it| self.paid(it));
+                    let saved = paid.map_or_else(|| envelope.bytes().clone(), |(bytes, _)| bytes);
+                    output.saved(number, &saved, position, receipt)?;
                 }
                 None => output.cancelled(number)?,
             }
@@ -259,13 +266,24 @@ impl Payer {
     async fn receipt(&self, envelope: &Envelope, position: Position) -> Result<Receipt> {
         let fetch = async {
             let receipt = self.verified_receipt(key(envelope)).await?.context("it has none")?;
-            ensure!(pays(&receipt, envelope), "its receipt is for another payment");
+            // An imported key may be spelled otherwise there.
+            let is_meant = self.paid(&receipt).is_some_and(|(_, data)| data == envelope.data());
+            ensure!(is_meant, "its receipt is for another payment");
             ensure!(receipt.position() == position, "its receipt is for another position");
             Ok(receipt)
         };
         fetch.await.with_context(|| {
             format!("the gateway says it is saved at {position}, but gives no receipt")
         })
+    }
+
+    /// The envelope and the data of the payment that `receipt` shows, if it shows one.
+    fn paid(&self, receipt: &Receipt) -> Option<(Bytes, Bytes)> {
+        match receipt.disclosed(&self.cluster_id).ok()? {
+            Meaning::Payment(_, it) => Some((it.bytes().clone(), it.data())),
+            Meaning::Unsigned(it) => Some((receipt.transaction.clone(), it.data())),
+            _ => None,
+        }
     }
 
     /// The gateway's receipt for `key`. A key that an earlier release has cancelled has none.
@@ -325,15 +343,6 @@ fn weight(group: &[Envelope]) -> usize {
 
 fn key(envelope: &Envelope) -> &str {
     str::from_utf8(envelope.key()).expect("it was made from text")
-}
-
-/// Whether `receipt` is that of a payment with the data of `envelope`. An imported key may be spelled otherwise there.
-fn pays(receipt: &Receipt, envelope: &Envelope) -> bool {
-    match receipt.meaning().ok() {
-        Some(Meaning::Payment(_, it)) => it.data() == envelope.data(),
-        Some(Meaning::Unsigned(it)) => it.data() == envelope.data(),
-        _ => false,
-    }
 }
 
 /// Where the payment is saved, or `None` if it never will be.

@@ -48,9 +48,11 @@ impl Story {
     }
 }
 
+/// The entries that `read` prints, without the unreadable payments.
 fn read(cluster: &Cluster, more: &[&str]) -> Vec<Value> {
     let read = cluster.ok(&[&["read", "--current", "--json"], more].concat());
-    read.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    let lines = read.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.filter(|it| it["unreadable"].is_null()).collect()
 }
 
 /// The status and the body of the answer to a GET, at a validator or a gateway.
@@ -100,10 +102,10 @@ fn in_every_interface(cluster: &Cluster) -> Vec<Value> {
         assert_eq!(over_http(app, "topic=bravo"), entries);
     }
     let sent = over_grpc(&app, api::ReadRequest::default()).unwrap().into_iter().map(|it| {
-        let api::Entry { slot, index, data, topics, payer, key, time, account, not_after } = it;
+        let api::Entry { slot, index, data, topics, payer, key, time, account, not_after, disclosure } = it;
         let mut entry = json!({
             "slot": slot, "index": index, "data": STANDARD.encode(data), "topics": topics, "payer": payer,
-            "key": key, "time": time, "account": account, "not_after": not_after,
+            "key": key, "time": time, "account": account, "not_after": not_after, "disclosure": disclosure,
         });
         entry.as_object_mut().unwrap().retain(|_, value| value != "");
         entry
@@ -157,11 +159,22 @@ fn every_interface_shows_a_kept_deadline_and_none_calls_an_expired_payment_paid(
     assert_eq!(json!([entry["key"], entry["not_after"]]), json!(["kept", DISTANT]));
     let time = entry["time"].as_str().unwrap();
     let line = format!("{time}<={DISTANT} {slot}.2@payer-0/kept 1\n");
-    assert_eq!(cluster.ok(&["read", "--current", "--times"]), line);
+    // The sealed one has no deadline, so it is in each batch that was tried.
+    let read = |text: String| {
+        let (broken, others): (Vec<_>, Vec<_>) =
+            text.split_inclusive('\n').partition(|it| it.ends_with(".1!broken payer-0 bravo\n"));
+        assert!(broken.contains(&&*format!("{time} {slot}.1!broken payer-0 bravo\n")), "{text}");
+        others.concat()
+    };
+    assert_eq!(read(cluster.ok(&["read", "--current", "--times"])), line);
     let end = time.parse::<Timestamp>().unwrap().plus(Duration::from_millis(1)).to_string();
     let statement = cluster.ok(&["statement", "--topic=bravo", "--since", PAST, "--until", &end]);
-    let said = cluster.piped(&["verify", "-"], statement.as_bytes());
-    assert!(said.starts_with(&line) && said.contains("has 1 payment from"), "{said}");
+    let said =
+        read(cluster.piped(
+            &["verify", "-", "--view-keys=.tidelog/payer-0/view.keys"],
+            statement.as_bytes(),
+        ));
+    assert!(said.starts_with(&line) && said.contains("has 1 payment and "), "{said}");
 
     let said = verify(&cluster, slot, 2, &[]);
     assert!(said.contains(&format!("kept, ordered at {time}, by its deadline of {DISTANT}")));
@@ -181,7 +194,7 @@ fn every_interface_shows_a_kept_deadline_and_none_calls_an_expired_payment_paid(
     }
 
     let port = validator(&cluster);
-    assert_eq!(get(&port, &format!("/v1/receipts/{slot}/1")).0, 404);
+    assert!(verify(&cluster, slot, 1, &[]).starts_with("sealed: payer-0 has signed an envelope"));
     for envelope in [kept, sealed] {
         let refusal = cluster.run(&["submit", "-"], &envelope).stderr;
         assert!(String::from_utf8_lossy(&refusal).contains("pay through a gateway"));

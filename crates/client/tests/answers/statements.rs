@@ -28,7 +28,12 @@ async fn stated(client: &Client, period: Range<Timestamp>) -> Result<Vec<String>
     let mut checker = StatementChecker::new((*client.cluster()).clone(), None, heading)?;
     let mut keys = Vec::new();
     while let Some(line) = writer.next().await? {
-        keys.extend(checker.take(line)?.iter().map(|it| it.envelope.key_as_text().into_owned()));
+        keys.extend(
+            checker
+                .take(line)?
+                .iter()
+                .map(|it| it.envelope.as_ref().unwrap().key_as_text().into_owned()),
+        );
     }
     Ok(checker.finish().map(|_| keys)?)
 }

@@ -5,6 +5,7 @@ mod blocks;
 mod charters;
 mod coding;
 mod committee;
+mod disclosures;
 mod epoch_vectors;
 mod epochs;
 mod erasure_code;

@@ -39,8 +39,12 @@ pub struct SignedLog {
 
 impl SignedLog {
     pub fn empty(protocol: Protocol) -> Self {
+        Self::with_parties(protocol, Parties::default())
+    }
+
+    pub fn with_parties(protocol: Protocol, parties: Parties) -> Self {
         let payers = Payers::new([payer(ACME, "acme"), payer(BOLT, "bolt")]).unwrap();
-        let rules = Rules { protocol, payers, ..Rules::for_size(4) };
+        let rules = Rules { protocol, payers, parties, ..Rules::for_size(4) };
         let (committee, secrets) = deal(4, rules, &mut ChaCha20Rng::seed_from_u64(1)).unwrap();
         let committee = Arc::new(committee);
         let keys = secrets.iter().map(|it| Keyring::new(committee.clone(), it).unwrap()).collect();

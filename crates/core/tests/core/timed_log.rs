@@ -78,7 +78,7 @@ impl Report {
     }
 }
 
-/// The keys of the payments that `lines` prove to be all of their period.
+/// The keys of the payments that `lines` prove to be all of their period, unless they stay sealed.
 pub fn keys_in(cluster: &Cluster, lines: &[StatementLine]) -> Result<Vec<String>, StatementError> {
     let Some(StatementLine::Statement(heading)) = lines.first() else {
         return Err(StatementError::Misplaced);
@@ -87,7 +87,10 @@ pub fn keys_in(cluster: &Cluster, lines: &[StatementLine]) -> Result<Vec<String>
         (StatementChecker::new(cluster.clone(), None, heading.clone())?, Vec::new());
     for line in &lines[1..] {
         keys.extend(
-            checker.take(line.clone())?.iter().map(|it| it.envelope.key_as_text().into_owned()),
+            checker
+                .take(line.clone())?
+                .iter()
+                .filter_map(|it| Some(it.envelope.as_ref()?.key_as_text().into_owned())),
         );
     }
     checker.finish().map(|_| keys)

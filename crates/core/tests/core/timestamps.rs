@@ -14,7 +14,7 @@ use crate::signed_log::{ACME, BOLT, SignedLog, payment};
 use crate::statements::{Vectors, edited, hand_over};
 
 /// So many milliseconds after 21:00 on some day.
-fn at(millis: u64) -> Timestamp {
+pub fn at(millis: u64) -> Timestamp {
     Timestamp::from(crate::timed_log::at(0)).plus(Duration::from_millis(millis))
 }
 
@@ -37,7 +37,7 @@ fn tick(log: &SignedLog, beat: u64, timestamp: Timestamp) -> (Header, Batch) {
     with_part(log, HeaderPart::Tick { beat: Beat(beat), timestamp }, &Batch::default())
 }
 
-fn paid(log: &SignedLog, millis: u64, transactions: &[Bytes]) -> (Header, Batch) {
+pub fn paid(log: &SignedLog, millis: u64, transactions: &[Bytes]) -> (Header, Batch) {
     SignedLog::carried(&log.sign_next_at(at(millis), ACME, &Batch::of(transactions).unwrap()))
 }
 
@@ -68,33 +68,54 @@ fn log() -> SignedLog {
     log
 }
 
+const SEALED: Option<&str> = Some("sealed");
 const MEANINGS: [(usize, &[Option<&str>]); 3] = [
-    (1, &[Some("payment"), Some("payment"), Some("expired"), Some("cancellation")]),
+    (
+        1,
+        &[
+            Some("payment"),
+            Some("payment"),
+            Some("expired"),
+            Some("cancellation"),
+            SEALED,
+            SEALED,
+            SEALED,
+        ],
+    ),
     (2, &[Some("expired"), None, Some("payment")]),
     (3, &[None, Some("plain")]),
 ];
 
 #[derive(Default)]
-struct Receipts(Vec<Value>);
+pub struct Receipts(Vec<Value>);
 
 impl Receipts {
-    fn case(&mut self, cluster: &Cluster, name: &str, receipt: &Receipt, expected: Option<&str>) {
-        let meaning = cluster.verify(receipt).ok().map(|()| match receipt.meaning().unwrap() {
-            Meaning::Sealed(..) => "sealed",
-            Meaning::Plain => "plain",
-            Meaning::Payment(..) => "payment",
-            Meaning::Cancellation(..) => "cancellation",
-            Meaning::Expired(..) => "expired",
-            Meaning::Unsigned(_) => "unsigned",
+    pub fn case(
+        &mut self,
+        cluster: &Cluster,
+        name: &str,
+        receipt: &Receipt,
+        expected: Option<&str>,
+    ) {
+        let meaning = cluster.verify(receipt).ok().map(|()| {
+            match receipt.disclosed(&cluster.committee.id()).unwrap() {
+                Meaning::Sealed(..) => "sealed",
+                Meaning::Plain => "plain",
+                Meaning::Payment(..) => "payment",
+                Meaning::Cancellation(..) => "cancellation",
+                Meaning::Expired(..) => "expired",
+                Meaning::Unsigned(_) => "unsigned",
+            }
         });
         assert_eq!(meaning, expected, "{name}");
-        assert_eq!(codec::decode::<Receipt>(&codec::encode(receipt)).unwrap(), *receipt);
+        let stored = codec::decode::<Receipt>(&codec::encode(receipt)).unwrap();
+        assert_eq!(stored, Receipt { disclosure: None, ..receipt.clone() });
         assert_eq!(serde_json::from_value::<Receipt>(json!(receipt)).unwrap(), *receipt);
         let time = meaning.and(receipt.time());
         self.0.push(json!({"name": name, "receipt": receipt, "meaning": meaning, "time": time}));
     }
 
-    fn publish(self, cluster: &Cluster) -> Value {
+    pub fn publish(self, cluster: &Cluster) -> Value {
         json!({"cluster_file": cluster.to_toml(), "cases": self.0})
     }
 }

@@ -268,9 +268,9 @@ impl Read {
     }
 
     fn page(&mut self) -> api::Page {
-        let Page { entries, next, retrieved, current } =
+        let Page { entries, unreadable, next, retrieved, current } =
             self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
-        self.remaining = self.remaining.saturating_sub(entries.len() as u64);
+        self.remaining = self.remaining.saturating_sub((entries.len() + unreadable.len()) as u64);
         self.shared.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = reads::with_times(&entries).map(|(entry, time)| {
             let (payer, key) = reads::payer_and_key(entry).unwrap_or_default();
@@ -285,10 +285,21 @@ impl Read {
                 time: time.unwrap_or_default(),
                 account: entry.account().map(|it| it.0.into()),
                 not_after: entry.not_after().map(|it| it.to_string()).unwrap_or_default(),
+                disclosure: entry.disclosure().map(|it| it.to_string()).unwrap_or_default(),
             }
+        });
+        let unreadable = reads::with_times(&unreadable).map(|(it, time)| api::Unreadable {
+            slot: it.position.slot.0,
+            index: it.position.index,
+            time: time.unwrap_or_default(),
+            payer: it.payer().unwrap_or_default().into(),
+            account: it.account().map_or(0, |it| it.0.into()),
+            topics: reads::topics(it),
+            reason: it.reason().map_or("", |it| it.name()).into(),
         });
         api::Page {
             entries: entries.collect(),
+            unreadable: unreadable.collect(),
             next: next.slot.0,
             next_index: next.index,
             retrieved: retrieved.0,

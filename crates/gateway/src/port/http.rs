@@ -17,7 +17,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidelog_client::Select;
-use tidelog_core::{Position, Receipt, Slot, Timestamp};
+use tidelog_core::{Disclosure, Position, Receipt, Slot, Timestamp};
 use tidelog_listener::problem_with;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -115,11 +115,27 @@ struct Entry {
     key: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     not_after: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    disclosure: Option<Disclosure>,
+}
+
+#[derive(Serialize)]
+struct Unreadable {
+    #[serde(flatten)]
+    position: Position,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+    payer: Option<String>,
+    account: Option<u16>,
+    topics: Vec<String>,
+    reason: Option<&'static str>,
 }
 
 #[derive(Serialize)]
 struct Entries {
     entries: Vec<Entry>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    unreadable: Vec<Unreadable>,
     next: Slot,
     retrieved: Slot,
     current: bool,
@@ -276,7 +292,7 @@ async fn read(
     }
     cursor.stop_reading();
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
-    let Page { entries, next, retrieved, current } = cursor.page(limit);
+    let Page { entries, unreadable, next, retrieved, current } = cursor.page(limit);
     shared.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = reads::with_times(&entries).map(|(entry, time)| {
         let (payer, key) = reads::payer_and_key(entry).unzip();
@@ -291,9 +307,25 @@ async fn read(
             account: entry.account().map(|it| it.0),
             key,
             not_after: entry.not_after().map(|it| it.to_string()),
+            disclosure: entry.disclosure(),
         }
     });
-    Ok(Json(Entries { entries: entries.collect(), next: next.slot, retrieved, current }))
+    let unreadable = reads::with_times(&unreadable).map(|(it, time)| Unreadable {
+        position: it.position,
+        time,
+        payer: it.payer().map(String::from),
+        account: it.account().map(|it| it.0),
+        topics: reads::topics(it),
+        reason: it.reason().map(|it| it.name()),
+    });
+    let unreadable = unreadable.collect();
+    Ok(Json(Entries {
+        entries: entries.collect(),
+        unreadable,
+        next: next.slot,
+        retrieved,
+        current,
+    }))
 }
 
 async fn handovers(

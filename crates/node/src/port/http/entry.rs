@@ -4,7 +4,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
 use serde::Serialize;
-use tidelog_core::{Meaning, Payers, SlotKind, SlotTime, Timestamp};
+use tidelog_core::{Account, Effect, Meaning, Payers, SlotKind, SlotTime, Timestamp};
 use utoipa::ToSchema;
 
 use crate::port::rejection::Rejection;
@@ -49,40 +49,80 @@ struct Signed {
     topics: Vec<String>,
 }
 
-impl Entry {
-    /// The entry of `transaction` in a slot whose kind has the number `kind`, unless readers pass over it.
-    pub fn of(
+/// A sealed payment, which no validator can read.
+#[derive(Serialize, ToSchema)]
+pub struct Unreadable {
+    /// The slot of its batch.
+    slot: u64,
+    /// Its place in that batch.
+    index: u32,
+    /// The name of its payer.
+    payer: String,
+    /// Which of that payer's accounts has signed it.
+    account: u16,
+    /// Its topics, as far as they are text.
+    topics: Vec<String>,
+    /// Always `foreign`. Only a party's gateway has the keys that open it.
+    reason: &'static str,
+}
+
+/// What a page lists.
+#[derive(Default, Serialize, ToSchema)]
+pub struct Listing {
+    /// The transactions, unless they are in `proofs`. Cancellations, expired payments and stale
+    /// batches are left out.
+    entries: Vec<Entry>,
+    /// The sealed payments, likewise. It is absent if there are none.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    #[schema(required = false)]
+    unreadable: Vec<Unreadable>,
+}
+
+impl Listing {
+    /// Adds `transaction`, of a slot whose kind has the number `kind`, unless readers pass over it.
+    pub fn add(
+        &mut self,
         payers: &Payers,
         slot: u64,
         index: u32,
         (kind, time): (u32, SlotTime),
         transaction: &Bytes,
-    ) -> Result<Option<Self>, Rejection> {
+    ) -> Result<(), Rejection> {
         let kind = SlotKind::from_number(kind).ok_or_else(Rejection::away)?;
+        let name = |account: Account| {
+            let why = || format!("this validator's cluster file lacks account {account}");
+            payers.name(account).map(String::from).ok_or_else(|| Rejection::Unavailable(why()))
+        };
         let (data, signed) = match Meaning::of(kind, time, transaction) {
+            Some(Meaning::Sealed(account, sealed, Effect::Pays)) => {
+                let (payer, topics) = (name(account)?, as_text(sealed.topics()));
+                let (account, reason) = (account.0, "foreign");
+                self.unreadable.push(Unreadable { slot, index, payer, account, topics, reason });
+                return Ok(());
+            }
             None | Some(Meaning::Cancellation(..) | Meaning::Expired(..) | Meaning::Sealed(..)) => {
-                return Ok(None);
+                return Ok(());
             }
             Some(Meaning::Plain | Meaning::Unsigned(_)) => (transaction.clone(), None),
             Some(Meaning::Payment(account, envelope)) => {
-                let unlisted = || {
-                    let why = format!("this validator's cluster file lacks account {account}");
-                    Rejection::Unavailable(why)
-                };
-                let topics = envelope.topics().filter_map(|it| str::from_utf8(it).ok());
                 let signed = Signed {
-                    payer: payers.name(account).ok_or_else(unlisted)?.into(),
+                    payer: name(account)?,
                     account: account.0,
                     key: envelope.key_as_text().into(),
                     not_after: envelope.not_after(),
-                    topics: topics.map(String::from).collect(),
+                    topics: as_text(envelope.topics()),
                 };
                 (envelope.data(), Some(Box::new(signed)))
             }
         };
         let time = time.get();
-        Ok(Some(Self { slot, index, time, data: STANDARD.encode(data), signed }))
+        self.entries.push(Entry { slot, index, time, data: STANDARD.encode(data), signed });
+        Ok(())
     }
+}
+
+fn as_text<'a>(topics: impl Iterator<Item = &'a [u8]>) -> Vec<String> {
+    topics.filter_map(|it| str::from_utf8(it).ok()).map(String::from).collect()
 }
 
 fn in_rfc_3339<S: serde::Serializer>(

@@ -20,7 +20,7 @@ use tidelog_api::{Match, ReadRequest, digests};
 use tidelog_core::{Digest, OrderProof, Position, Receipt, Slot, SlotProof, TopicPage};
 use utoipa::{IntoParams, ToSchema};
 
-use super::entry::Entry;
+use super::entry::Listing;
 use super::failure::Failure;
 use crate::port::Right;
 use crate::port::permit::Permit;
@@ -76,9 +76,8 @@ pub struct Range {
 /// Whole batches, in order.
 #[derive(Serialize, ToSchema)]
 pub struct Entries {
-    /// Their transactions, unless they are in `proofs`. Cancellations, expired payments and stale
-    /// batches are left out.
-    entries: Vec<Entry>,
+    #[serde(flatten)]
+    listing: Listing,
     /// The next `from`. It equals `retrieved` at the end of this validator's prefix.
     next: u64,
     /// The length of that prefix in slots. The log may be longer.
@@ -121,7 +120,7 @@ pub async fn read(
     let mut read_stream = ReadStream::open(&shared, permit, &request).await?.impatient(shared);
 
     let mut answer = Entries {
-        entries: Vec::new(),
+        listing: Listing::default(),
         next: from,
         retrieved: 0,
         current,
@@ -144,13 +143,13 @@ pub async fn read(
         }
         for Match { slot, index, transaction, kind, minute, exact } in page.matches {
             bytes += transaction.len();
-            answer.entries.extend(Entry::of(
+            answer.listing.add(
                 &verifier.rules().payers,
                 slot,
                 index,
                 (kind, tidelog_api::slot_time(minute, exact)?),
                 &transaction,
-            )?);
+            )?;
         }
         for content in page.slots {
             if let Some((proofs, proof)) = answer.proofs.as_mut().zip(content.proof) {
@@ -163,13 +162,7 @@ pub async fn read(
                 bytes += transaction.len();
                 let time = tidelog_api::slot_time(content.minute, content.exact)?;
                 let (slot, kind) = (content.slot, (content.kind, time));
-                answer.entries.extend(Entry::of(
-                    &verifier.rules().payers,
-                    slot,
-                    index,
-                    kind,
-                    &transaction,
-                )?);
+                answer.listing.add(&verifier.rules().payers, slot, index, kind, &transaction)?;
             }
         }
         let searched = request.topic.is_some() && Instant::now() >= deadline;
