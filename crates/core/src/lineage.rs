@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Addresses, Charter, Cluster, Epoch, Handover, HandoverError, Mirrors, Node, NodeId, PartyLists,
-    Payers, ProofError, Receipt, Sizes, Thresholds, Verifier,
+    Addresses, Charter, Cluster, Committee, Epoch, Handover, HandoverError, Mirrors, Node, NodeId,
+    PartyLists, Payers, ProofError, Receipt, Sizes, Thresholds, Verifier,
 };
 
 /// What has happened since the founding, checked.
@@ -55,14 +55,19 @@ impl Cluster {
         self.lineage.charters.last().cloned().unwrap_or_else(|| Arc::new(Charter::founding(self)))
     }
 
+    /// The newest committee. Unlike [`Self::charter`], this copies and hashes nothing.
+    pub fn signers(&self) -> &Arc<Committee> {
+        self.lineage.charters.last().map_or(&self.committee, |it| it.signers())
+    }
+
     /// The numbers of seats up to the newest epoch.
     pub fn sizes(&self) -> &Sizes {
-        self.lineage.charters.last().map_or(&self.committee, |it| it.signers()).sizes()
+        self.signers().sizes()
     }
 
     /// The parties up to the newest epoch.
     pub fn party_lists(&self) -> &PartyLists {
-        self.lineage.charters.last().map_or(&self.committee, |it| it.signers()).party_lists()
+        self.signers().party_lists()
     }
 
     /// The thresholds of the newest epoch.

@@ -152,7 +152,7 @@ impl Bench {
     async fn check_receipts(&self, positions: &[Position]) {
         let committee = gateway::committee(&self.cluster);
         for number in (0..RECEIPTS_CHECKED).map(|_| rand::random_range(0..positions.len())) {
-            let answer = self.app.state(&load::key(number)).await;
+            let answer = self.app.state(&load::key(number).replace('/', "%2F")).await;
             assert_eq!(gateway::position(&answer), positions[number]);
             assert_eq!(gateway::proven(&committee, &answer).data(), self.args.load.data(number));
         }

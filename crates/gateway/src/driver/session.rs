@@ -304,7 +304,7 @@ impl Session {
         let absent_at = self.folder.tip().map_or(Digest::ZERO, |tip| tip.hash);
         let (mut answers, mut waiters, mut taken, mut contested) =
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
-        let charter = self.client.cluster().charter().signers().clone();
+        let charter = self.client.cluster().signers().clone();
         sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
         for (place, request) in requests.iter().enumerate() {
             if request.envelope().is_cancellation() {

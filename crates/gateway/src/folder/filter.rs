@@ -19,6 +19,8 @@ use tidelog_chain::KeyHash;
 const GROUP_BUCKETS: usize = 16;
 /// So many prints are compared at once. One group in 8,000 has more.
 const WINDOW: usize = 32;
+/// So many filters are searched side by side.
+const AT_ONCE: usize = 32;
 
 pub struct Filter {
     groups: usize,
@@ -49,15 +51,31 @@ impl Filter {
         &self.bytes
     }
 
-    /// False for nearly all keys that it lacks. Nothing here branches on what it reads, so the
-    /// processor fetches the next filter's lines meanwhile.
-    #[inline]
-    pub fn may_have(&self, key: KeyHash) -> bool {
-        let entries = self.entries_of(self.bucket(key) / GROUP_BUCKETS);
-        let (window, wanted) = (&self.prints()[entries.start..][..WINDOW], print(key));
-        let matches =
-            window.iter().fold(false, |any, it| any | (u16::from_le_bytes(*it) == wanted));
-        matches | (entries.len() > WINDOW)
+    /// Whether one of some `filters` may have `key`, which is rare if none has it.
+    ///
+    /// Nearly all its time goes to cache misses. So each step is taken for many filters at once, in
+    /// a loop so short that the processor overlaps them.
+    pub fn may_any_have<'a>(mut filters: impl Iterator<Item = &'a Self>, key: KeyHash) -> bool {
+        let (wanted, mut may_have) = (print(key), false);
+        loop {
+            let mut groups = [(&[][..], 0, 0); AT_ONCE];
+            let mut count = 0;
+            for (group, filter) in groups.iter_mut().zip(filters.by_ref()) {
+                let entries = filter.entries_of(filter.bucket(key) / GROUP_BUCKETS);
+                (*group, count) = ((filter.prints(), entries.start, entries.end), count + 1);
+            }
+            let ends =
+                groups[..count].iter().map(|(it, at, _)| it[*at][0] ^ it[at + WINDOW - 1][0]);
+            std::hint::black_box(ends.fold(0, u8::wrapping_add));
+            for (prints, start, end) in &groups[..count] {
+                let window = prints[*start..][..WINDOW].iter();
+                let matches = window.map(|it| u16::from(u16::from_le_bytes(*it) == wanted));
+                may_have |= (matches.sum::<u16>() > 0) | (end - start > WINDOW);
+            }
+            if count < AT_ONCE {
+                return may_have;
+            }
+        }
     }
 
     /// The numbers of the entries that may have `key`, rising.
@@ -143,6 +161,19 @@ mod tests {
         KeyHash::of(&number.to_le_bytes())
     }
 
+    fn may_have(filter: &Filter, key: KeyHash) -> bool {
+        Filter::may_any_have([filter].into_iter(), key)
+    }
+
+    #[test]
+    fn a_key_is_found_in_any_of_many_filters() {
+        let filters = Vec::from_iter((0..70).map(|it| filter_of(1, &mut [hash(it)])));
+        for (count, key) in itertools::iproduct!(0..70, 0..70) {
+            let is_found = Filter::may_any_have(filters[..count].iter(), hash(key));
+            assert_eq!(is_found, (key as usize) < count);
+        }
+    }
+
     fn filter_of(capacity: usize, keys: &mut [KeyHash]) -> Filter {
         let mut builder = Builder::new(capacity as u64);
         keys.sort();
@@ -163,7 +194,9 @@ mod tests {
                 let mut keys = Vec::from_iter((0..count).map(hash).map(spread));
                 let filter = filter_of(keys.len() + spare, &mut keys);
                 for (key, entry) in keys.iter().zip(0..) {
-                    assert!(filter.may_have(*key) && filter.candidates(*key).any(|it| it == entry));
+                    assert!(
+                        may_have(&filter, *key) && filter.candidates(*key).any(|it| it == entry)
+                    );
                 }
                 assert_eq!(filter.candidates(hash(u32::MAX)).count(), 0);
             }
@@ -174,7 +207,7 @@ mod tests {
     fn a_key_takes_20_bits_and_one_in_50_000_that_it_lacks_matches() {
         let filter = filter_of(100_000, &mut Vec::from_iter((0..100_000).map(hash)));
         assert!(filter.bytes().len() < 250_100);
-        let others = (100_000..5_100_000).map(hash).filter(|it| filter.may_have(*it));
+        let others = (100_000..5_100_000).map(hash).filter(|it| may_have(&filter, *it));
         let matches = others.flat_map(|it| filter.candidates(it)).count();
         assert!(matches < 100, "{matches}");
     }

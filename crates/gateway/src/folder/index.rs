@@ -14,6 +14,7 @@ use indexmap::IndexMap;
 use itertools::Itertools;
 use tidelog_chain::KeyHash;
 
+use super::filter::Filter;
 use super::frames::Files;
 use super::run::{Entry, FOLDER, Head, Record, Run, Span};
 use crate::Error;
@@ -121,10 +122,12 @@ impl Index {
 
     /// A thief can repeat a key. The first record holds, so that no answer changes.
     pub fn get(&self, key: KeyHash) -> Result<Option<Record>, Error> {
+        let filters = self.parts.iter().filter_map(Part::run).map(|it| &it.filter);
+        let may_be_in_run = Filter::may_any_have(filters, key);
         for part in &self.parts {
             let found = match part {
                 Part::Table(_, table) => table.get(&key).copied(),
-                Part::Run(run) if run.may_have(key) => {
+                Part::Run(run) if may_be_in_run => {
                     self.discard_if_damaged(run.get(&self.files, key, self.floor))?
                 }
                 Part::Run(_) => continue,

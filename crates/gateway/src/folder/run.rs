@@ -63,7 +63,7 @@ pub struct Head {
 
 pub struct Run {
     pub head: Head,
-    filter: Filter,
+    pub filter: Filter,
 }
 
 impl Run {
@@ -107,12 +107,6 @@ impl Run {
         let head = Head { entries, ..head };
         Pages::new(files, &head, 0).finish(&codec::encode(&head))?;
         Ok(Self { head, filter })
-    }
-
-    /// Whether to [`get`](Self::get) `key`. It is false for nearly all that the run lacks.
-    #[inline]
-    pub fn may_have(&self, key: KeyHash) -> bool {
-        self.filter.may_have(key)
     }
 
     /// The first record of `key` in a segment from `floor` on.

@@ -13,7 +13,7 @@ use tidelog_chain::ContentHash;
 use tidelog_core::{Position, Timestamp};
 use tidelog_listener::{Budget, Charge, Messages};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Refusal;
 use crate::api::{self, State};
@@ -26,6 +26,10 @@ const UNANSWERED: u32 = 250_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
+/// A small group is followed by this pause, in which a busy stream's next one grows. Each group wakes
+/// three threads and writes to the journal, which costs as much as dozens of payments.
+const GATHER_TIME: Duration = Duration::from_millis(3);
+const SMALL_GROUP_BYTES: usize = GATHERED_BYTES / 8;
 /// The details in one response. With the most outcomes, it then still keeps to the 4 MiB that gRPC's
 /// libraries take by default.
 const DETAIL_BYTES: usize = 2 << 20;
@@ -130,8 +134,9 @@ async fn take(
     let mut drafter = Drafter { payments, is_in_order: sequence.is_some(), has_refused: false };
     while let Some(first) = waiting.recv().await {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
-        let mut bad_request = None;
+        let (began, mut bytes, mut bad_request) = (Instant::now(), 0, None);
         while let Some((request, charge)) = next {
+            bytes += request.len();
             let request = match drafter.draft_all(request) {
                 Ok(request) => request,
                 Err(why) => {
@@ -158,6 +163,10 @@ async fn take(
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
         bad_request.map_or(Ok(()), Err)?;
+        drop(charges);
+        if bytes < SMALL_GROUP_BYTES && count < GATHERED {
+            sleep_until(began + GATHER_TIME).await;
+        }
     }
     Ok(())
 }
