@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | the port is full | the oldest newcomer from the address that has most |
 //! | the strangers exceed their share | the oldest stranger from the address that has most |
-//! | a client exceeds its share | its connection that has been unused longest. If all are in use, the request is refused, unless it has priority and one is idle or has carried no such request. |
+//! | a client exceeds its share | its connection that has been unused longest. If all are in use, the new one, after a refusal of its request, unless it has priority and one is idle or has carried no such request. |
 //! | a client leaves the list, or loses a right | every connection that it has used |
 
 use std::collections::HashMap;
@@ -191,8 +191,11 @@ impl<R: Role> AccessList<R> {
         request: &Request<impl Sized>,
     ) -> Result<Arc<Client<R>>, Denial> {
         let client = self.find_client(connection, certificate, request);
-        if client.is_err() {
-            self.state.lock().make_stranger(connection);
+        match client {
+            Ok(_) => {}
+            // As strangers, a busy client's surplus connections would push the probes out.
+            Err(Denial::Busy(_)) => connection.input.send_away(),
+            Err(_) => self.state.lock().make_stranger(connection),
         }
         client
     }
@@ -335,7 +338,7 @@ mod tests {
             call(&connection)
         };
         let mut open = Vec::from_iter((0..).map_while(connect));
-        assert_eq!(open.len(), 20);
+        assert_eq!((open.len(), list.state.lock().strangers.count()), (20, 0));
         let [reused, left] = [3, 7].map(|at| open.remove(at).connection.clone());
         assert!(call(&reused).is_some());
         open.extend(connect(100));

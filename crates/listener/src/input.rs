@@ -160,7 +160,12 @@ impl Input {
         }
     }
 
-    /// Completes when a stranger has nearly used up its bytes.
+    /// Has a connection that belongs to no client closed once its requests are answered.
+    pub fn send_away(&self) {
+        self.running_out.notify_one();
+    }
+
+    /// Completes when a stranger has nearly used up its bytes, or is sent away.
     pub async fn running_out(&self) {
         self.running_out.notified().await;
         if !self.is_stranger() {
