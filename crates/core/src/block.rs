@@ -9,9 +9,9 @@ use serde::{Deserialize, Serialize};
 use crate::mark::slot_leaf;
 use crate::merkle::{self, Tree};
 use crate::{
-    Accounts, Ack, BatchId, Beat, BlockNumber, Clocks, Counting, Digest, ExactTime, Fences, Hasher,
-    Header, Mark, Minute, ProofError, Slot, SlotKind, SlotTime, Statement, Thresholds, Timestamp,
-    Tip, ValidatorId, Verifier, verify_acks,
+    Accounts, Ack, Arrangement, BatchId, Beat, BlockNumber, Clocks, Counting, Digest, ExactTime,
+    Fences, Hasher, Header, Mark, Minute, NextBlock, Parked, Parking, ProofError, Slot, SlotKind,
+    SlotTime, Statement, Thresholds, Timestamp, Tip, ValidatorId, Verifier, verify_acks,
 };
 
 /// What a block says of the time from protocol 5 on (rules T3 and T5). Only `checked` can fall.
@@ -57,7 +57,7 @@ pub struct Block {
     pub slot_count: u32,
     /// The Merkle root of their header digests, with a mark on each signed batch that counts.
     pub slots_root: Digest,
-    /// The hash of every lane's ordered tip, fence and minute after it.
+    /// The hash of every lane's ordered tip, fence and minute after it, and of what is parked.
     pub tips_root: Digest,
     /// The digest of the cut that was decided.
     pub cut: Digest,
@@ -167,6 +167,12 @@ pub struct FullBlock {
     /// Every lane's minute after it.
     #[serde(default, skip_serializing_if = "Clocks::is_empty")]
     pub clocks: Clocks,
+    /// The signed batches that wait for their slots after it (rule X21).
+    #[serde(default, skip_serializing_if = "Parking::is_default")]
+    pub parking: Parking,
+    /// The headers of those that it has parked itself.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub parked: Vec<Header>,
 }
 
 impl FullBlock {
@@ -180,37 +186,57 @@ impl FullBlock {
             first_slot: Slot(0),
             slot_count: 0,
             slots_root: Tree::new(Vec::new()).root(),
-            tips_root: tips_root(&tips, &fences, &Clocks::default()),
+            tips_root: tips_root(&tips, &fences, &Clocks::default(), &Parking::default()),
             cut: Digest::ZERO,
             accounts_root: None,
             minute: None,
             timing: None,
         };
-        let (headers, decision, accounts, counted, clocks) = Default::default();
-        Self { block, headers, tips, fences, decision, accounts, counted, clocks }
+        let (headers, decision, accounts, counted, clocks, parking, parked) = Default::default();
+        Self { block, headers, tips, fences, decision, accounts, counted, clocks, parking, parked }
     }
 
-    /// The block after this one that gives `headers` the next slots and leaves the lanes at `tips`.
-    /// The `cut` has a `timestamp` if a leader has proposed it (rule T2).
+    /// The same as [`Self::child_with`], for a block that has parked all that it lists.
     ///
-    /// It verifies the signature of each signed batch that would extend its account's chain.
+    /// # Panics
+    ///
+    /// If the child gives a slot to a batch that an earlier block has parked.
     pub fn child(
         &self,
         counting: &Counting,
         cut: Digest,
         timestamp: Option<Timestamp>,
-        headers: Vec<Header>,
+        taken: Vec<Header>,
         tips: Vec<Tip>,
         decision: Bytes,
     ) -> Self {
-        let number = self.block.number.next();
+        let find = |batch: &Parked| self.parked_header(batch);
+        let child = self.child_with(counting, (cut, timestamp), &taken, tips, decision, find);
+        child.expect("no earlier block has parked a batch")
+    }
+
+    /// The block after this one that has `taken` these new headers, and leaves the lanes at `tips`.
+    /// The `cut` has a `timestamp` if a leader has proposed it (rule T2). `find` gives the headers of
+    /// parked batches, and the answer is `None` if it lacks one that gets a slot.
+    ///
+    /// It verifies the signature of each signed batch that would extend its account's chain or be parked.
+    pub fn child_with(
+        &self,
+        counting: &Counting,
+        (cut, timestamp): (Digest, Option<Timestamp>),
+        taken: &[Header],
+        tips: Vec<Tip>,
+        decision: Bytes,
+        find: impl Fn(&Parked) -> Option<Header>,
+    ) -> Option<Self> {
+        let (number, first_slot) = (self.block.number.next(), self.block.end_slot());
         let fences = self.fences.after(number, &self.tips, &tips);
-        let (first_slot, mut accounts) = (self.block.end_slot(), self.accounts.clone());
-        let count = |(offset, header): (u32, &Header)| {
-            let before = accounts.count(counting, first_slot.plus(offset.into()), &header.payer()?);
-            Some((offset, before?))
-        };
-        let counted = (0..).zip(&headers).filter_map(count).collect();
+        let (mut parking, mut accounts) = (self.parking.clone(), self.accounts.clone());
+        let follows_checked = self.block.timing.is_some_and(|it| it.checked);
+        let next =
+            NextBlock { number, first_slot, is_checked: timestamp.is_some(), follows_checked };
+        let Arrangement { headers, counted, parked } =
+            parking.take(counting, &mut accounts, next, taken, find)?;
         let protocol = counting.protocol;
         let has_table = protocol.is_signed_only() || !accounts.is_empty();
         let timing =
@@ -225,28 +251,42 @@ impl FullBlock {
             first_slot,
             slot_count: headers.len() as u32,
             slots_root: slots_tree(&headers, &counted).root(),
-            tips_root: tips_root(&tips, &fences, &clocks),
+            tips_root: tips_root(&tips, &fences, &clocks, &parking),
             cut,
             accounts_root: has_table.then(|| accounts.root()),
             minute: self.block.minute.max(clocks.median()).filter(|_| timing.is_none()),
             timing,
         };
-        Self { block, headers, tips, fences, decision, accounts, counted, clocks }
+        Some(Self {
+            block,
+            headers,
+            tips,
+            fences,
+            decision,
+            accounts,
+            counted,
+            clocks,
+            parking,
+            parked,
+        })
     }
 
-    /// Whether the headers, marks, tips, fences, minutes and accounts are the ones that `block` commits to.
+    /// Whether all its parts but the decision are the ones that `block` commits to.
     pub fn is_consistent(&self) -> bool {
         let is_signed = |at: &u32| self.headers.get(*at as usize).and_then(Header::payer).is_some();
         let has_its_table = match self.block.accounts_root {
             Some(root) => root == self.accounts.root(),
             None => self.accounts.is_empty() && self.counted.is_empty(),
         };
+        let newly_parked = self.parking.list().iter().filter(|it| it.block == self.block.number);
         self.headers.len() == self.block.slot_count as usize
+            && newly_parked.map(|it| it.tip).eq(self.parked.iter().map(Header::tip))
             && has_its_table
             && self.counted.keys().all(is_signed)
             && slots_tree(&self.headers, &self.counted).root() == self.block.slots_root
             && self.clocks.iter().len() == self.block.minute.map_or(0, |_| self.tips.len())
-            && tips_root(&self.tips, &self.fences, &self.clocks) == self.block.tips_root
+            && tips_root(&self.tips, &self.fences, &self.clocks, &self.parking)
+                == self.block.tips_root
     }
 
     /// Its slots, each with its header.
@@ -254,17 +294,39 @@ impl FullBlock {
         (0..).map(|offset| self.block.first_slot.plus(offset)).zip(&self.headers)
     }
 
-    /// The only block after `searched` and up to `last` that can order the batch `id` of `lane`: the first whose
-    /// tip reaches it, or else the last. It is `None` if `block` lacks one that the binary search needs.
-    pub fn first_to_reach(
-        (lane, id): (ValidatorId, BatchId),
+    /// Every header that it keeps: those of its slots, and those that it has parked.
+    pub fn kept_headers(&self) -> impl Iterator<Item = &Header> {
+        self.headers.iter().chain(&self.parked)
+    }
+
+    /// The header of `batch`, if this block has parked it.
+    pub fn parked_header(&self, batch: &Parked) -> Option<Header> {
+        let place = (batch.tip.lane, batch.tip.id());
+        self.parked.iter().find(|it| (it.lane, it.id()) == place).copied()
+    }
+
+    /// The slot that it gives the batch `id` of `lane`, if any.
+    pub fn slot_of(&self, lane: ValidatorId, id: BatchId) -> Option<Slot> {
+        self.slots().find(|(_, it)| (it.lane, it.id()) == (lane, id)).map(|(slot, _)| slot)
+    }
+
+    /// Whether the batch `id` of `lane` has a slot by now or never gets one. The lane's tip alone
+    /// does not tell, since it passes a parked batch too.
+    pub fn has_settled(&self, lane: ValidatorId, id: BatchId) -> bool {
+        self.tip(lane).id() >= id && self.parking.entry_at(lane, id).is_none()
+    }
+
+    /// The first block after `searched` and up to `last` that `is_late_enough`, or else the last. All
+    /// after that one must be late enough too. It is `None` if `block` lacks one that the search needs.
+    pub fn first_after(
         (searched, last): (BlockNumber, BlockNumber),
         block: impl Fn(BlockNumber) -> Option<Arc<Self>>,
+        is_late_enough: impl Fn(&Self) -> bool,
     ) -> Option<Arc<Self>> {
         let (mut low, mut high) = (searched.0.checked_add(1)?, last.0);
         while low < high {
             let middle = low.midpoint(high);
-            match block(BlockNumber(middle))?.tip(lane).id() >= id {
+            match is_late_enough(&*block(BlockNumber(middle))?) {
                 true => high = middle,
                 false => low = middle + 1,
             }
@@ -309,11 +371,16 @@ fn slots_tree(headers: &[Header], counted: &BTreeMap<u32, Digest>) -> Tree {
     Tree::new((0..).zip(headers).map(leaf).collect())
 }
 
-pub(crate) fn tips_root(tips: &[Tip], fences: &Fences, clocks: &Clocks) -> Digest {
+pub(crate) fn tips_root(
+    tips: &[Tip],
+    fences: &Fences,
+    clocks: &Clocks,
+    parking: &Parking,
+) -> Digest {
     let hasher = Hasher::new(b"tidelog/tips/").number(tips.len() as u64);
     let hasher = tips.iter().fold(hasher, |hasher, tip| tip.hash_into(hasher));
     let hasher = fences.iter().fold(hasher, |hasher, fence| hasher.number(fence.0));
-    clocks.iter().map(Minute::number).fold(hasher, Hasher::number).finish()
+    parking.hash_into(clocks.iter().map(Minute::number).fold(hasher, Hasher::number)).finish()
 }
 
 /// That a header has a slot for good. It says nothing about any transaction, since the batch may

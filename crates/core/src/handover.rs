@@ -136,7 +136,7 @@ impl Handover {
             number,
             parent: last.hash(),
             first_slot: last.end_slot(),
-            tips_root: tips_root(&first.tips, &first.fences, &first.clocks),
+            tips_root: tips_root(&first.tips, &first.fences, &first.clocks, &first.parking),
             cut: charter.hash(),
             accounts_root: has_table.then(|| self.accounts.root()),
             minute: last.minute,

@@ -19,8 +19,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::timed_texts::slot_time;
 use crate::{
     Account, Accounts, Ack, BatchContext, Block, BlockNumber, Clocks, Contents, Digest, ExactTime,
-    Fences, FullBlock, Generation, Header, HeaderPart, Height, Leaf, Minute, OrderProof, PayerPart,
-    Signature, Slot, SlotKind, SlotTime, Term, Timestamp, Tip, ValidatorId,
+    Fences, FullBlock, Generation, Header, HeaderPart, Height, Leaf, Minute, OrderProof, Parking,
+    PayerPart, Signature, Slot, SlotKind, SlotTime, Term, Timestamp, Tip, ValidatorId,
 };
 
 /// Writes `head`, and then `tail` if there is one.
@@ -238,31 +238,56 @@ impl Block {
 
 impl FullBlock {
     fn write<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { block, headers, tips, fences, decision, accounts, counted, clocks } = self;
+        let Self {
+            block,
+            headers,
+            tips,
+            fences,
+            decision,
+            accounts,
+            counted,
+            clocks,
+            parking,
+            parked,
+        } = self;
         let tail = block.accounts_root.map(|_| (accounts, counted));
         let offsets = block.minute.map(|it| clocks.offsets(it));
         write_three(
             serializer,
             (block, headers, tips, fences, decision),
-            (tail, offsets, None::<()>),
+            (tail, offsets, block.timing.map(|_| (parking, parked))),
         )
     }
 
     fn read<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        #[derive(Deserialize)]
+        #[derive(Default, Deserialize)]
         #[serde(transparent)]
         struct Headers(#[serde(deserialize_with = "crate::codec::of_large_items")] Vec<Header>);
         type Head = (Block, Headers, Vec<Tip>, Fences, Bytes);
         type Tail = (Accounts, BTreeMap<u32, Digest>);
-        let has_tails =
-            |(block, ..): &Head| [block.accounts_root.is_some(), block.minute.is_some(), false];
-        let (head, (tail, offsets, _)) = read_three::<_, _, Tail, _, ()>(deserializer, has_tails)?;
+        let has_tails = |(block, ..): &Head| {
+            [block.accounts_root.is_some(), block.minute.is_some(), block.timing.is_some()]
+        };
+        let (head, (tail, offsets, waiting)) =
+            read_three::<_, _, Tail, _, (Parking, Headers)>(deserializer, has_tails)?;
+        let (parking, Headers(parked)) = waiting.unwrap_or_default();
         let ((block, Headers(headers), tips, fences, decision), (accounts, counted)) =
             (head, tail.unwrap_or_default());
         let clocks =
             Clocks::from_offsets(block.minute.unwrap_or_default(), offsets.unwrap_or_default())
                 .map_err(Error::custom)?;
-        Ok(Self { block, headers, tips, fences, decision, accounts, counted, clocks })
+        Ok(Self {
+            block,
+            headers,
+            tips,
+            fences,
+            decision,
+            accounts,
+            counted,
+            clocks,
+            parking,
+            parked,
+        })
     }
 }
 

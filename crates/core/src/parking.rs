@@ -95,7 +95,7 @@ pub struct Arrangement {
     pub headers: Vec<Header>,
     /// The signed batches that count, by their place in `headers`, each with the chain hash before it.
     pub counted: BTreeMap<u32, Digest>,
-    /// The new headers that it has left without a slot.
+    /// The new headers that it has left without a slot, in the order of the list.
     pub parked: Vec<Header>,
 }
 
@@ -121,14 +121,19 @@ impl Parking {
         &self.list
     }
 
-    /// The batch that is parked at this `height` of `account`.
-    pub fn get(&self, account: Account, height: u64) -> Option<&Parked> {
-        self.list.get(self.search(account, height).ok()?)
+    /// Whatever is parked at the account and height of `payer`.
+    pub fn rival_of(&self, payer: &PayerHeader) -> Option<&Parked> {
+        self.list.get(self.search(payer.part.account, payer.part.context?.height).ok()?)
     }
 
-    /// Whether the batch `id` of `lane` is parked.
-    pub fn holds(&self, lane: ValidatorId, id: BatchId) -> bool {
-        self.list.iter().any(|it| it.tip.lane == lane && it.tip.id() == id)
+    /// The batch `id` of `lane`, if that is parked.
+    pub fn entry_at(&self, lane: ValidatorId, id: BatchId) -> Option<&Parked> {
+        self.list.iter().find(|it| it.tip.lane == lane && it.tip.id() == id)
+    }
+
+    /// The batch with this very `header`, if that is parked.
+    pub fn entry_of(&self, header: &Header) -> Option<&Parked> {
+        self.rival_of(&header.payer()?).filter(|it| it.tip == header.tip())
     }
 
     /// Arranges the headers that `block` has `taken`, which are in the order of rule O1, and moves
@@ -144,7 +149,8 @@ impl Parking {
         taken: &[Header],
         find: impl Fn(&Parked) -> Option<Header>,
     ) -> Option<Arrangement> {
-        self.is_closed |= taken.iter().any(|header| header.charter().is_some());
+        self.is_closed |= counting.protocol.has_timestamps()
+            && taken.iter().any(|header| header.charter().is_some());
         let (is_closed, result) = (self.is_closed, Arrangement::default());
         let mut arranger =
             Arranger { parking: self, counting, accounts, block, find: &find, result };
@@ -157,11 +163,18 @@ impl Parking {
             arranger.take(header)?;
         }
         arranger.evict(|it| is_closed || it.block.plus(Self::BLOCKS) <= block.number)?;
-        Some(arranger.result)
+        let mut result = arranger.result;
+        result.parked.sort_by_key(|it| {
+            it.payer().map(|it| (it.part.account, it.part.context.map(|it| it.height)))
+        });
+        Some(result)
     }
 
-    /// Adds every field to `hasher`.
-    pub fn hash_into(&self, hasher: Hasher) -> Hasher {
+    /// Adds every field to `hasher`, unless it is the default.
+    pub(crate) fn hash_into(&self, hasher: Hasher) -> Hasher {
+        if self.is_default() {
+            return hasher;
+        }
         let add_batch =
             |hasher: Hasher, Parked { account, height, tip, length, block }: &Parked| {
                 tip.hash_into(hasher.number(account.0).number(*height))
@@ -174,6 +187,10 @@ impl Parking {
         };
         let hasher = self.heights.iter().fold(hasher.number(self.heights.len() as u64), add_height);
         hasher.number(self.is_closed)
+    }
+
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
     }
 
     fn search(&self, account: Account, height: u64) -> Result<usize, usize> {

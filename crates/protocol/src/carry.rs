@@ -1,11 +1,12 @@
 //! What passes between a client's stream of signed batches and the lane that carries them (rule X6).
 
 use tidelog_core::{
-    Advice, Batch, Counting, Digest, DropReason, Encoding, PayerHeader, SignedBatch,
+    Advice, Batch, Counting, Digest, DropReason, Encoding, PayerHeader, Room, SignedBatch,
     SignedBatchError, Slot, Thresholds,
 };
 
-/// One stream of signed batches. Its batches are sealed in the order in which they came.
+/// One stream of signed batches. Its batches are sealed in the order in which they came, except
+/// that those of one account and term go by their heights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct StreamId {
     /// Who sends. Clients have equal shares of the lane, whichever accounts their batches name.
@@ -17,7 +18,7 @@ pub struct StreamId {
 impl StreamId {
     /// The most batches of one stream that may wait for a place in the lane. An honest gateway has half as
     /// many unanswered (rule X7).
-    pub const MOST_WAITING: usize = 64;
+    pub const MOST_WAITING: usize = 2 * Room::MOST_AHEAD as usize;
 }
 
 /// A signed batch whose signature, framing and roots hold, with the chunks that checking it has made.
@@ -60,6 +61,8 @@ pub enum CarryNews {
     Dispersed(Digest),
     /// It has a certificate of its own.
     Certified(Digest),
+    /// A block has parked it, or a copy of it (rule X21).
+    Parked(Digest),
     /// It has this slot. An [`Event::Saved`](crate::Event::Saved) follows, whose mark says whether it counts.
     Ordered(Digest, Slot),
     /// This sending gets it no slot.

@@ -23,6 +23,7 @@ use tidelog_core::{
 };
 
 use crate::clocks::check_not_backdated;
+use crate::parked::ParkedBatches;
 use crate::payers::add_view_keys;
 
 /// Where a key was used, and what it has paid unless it was cancelled or has expired.
@@ -40,6 +41,7 @@ pub(crate) struct Chains {
     blocks: BTreeMap<BlockNumber, FullBlock>,
     modelled: BlockNumber,
     chains: BTreeMap<Account, Vec<CountedBatch>>,
+    parked: ParkedBatches,
     kinds: Vec<SlotKind>,
     /// How often each honest lane may still order each batch.
     sendings: BTreeMap<(ValidatorId, Digest), u32>,
@@ -83,6 +85,7 @@ impl Chains {
             retentions: vec![(Slot(0), verifier.rules().key_retention.clone())],
             verifier,
             later: BTreeMap::new(),
+            parked: ParkedBatches::default(),
             taken_in: BTreeMap::new(),
             offered: BTreeMap::new(),
             keyrings: BTreeMap::new(),
@@ -158,6 +161,8 @@ impl Chains {
             self.verifier = verifier;
         }
         let marks = Vec::from_iter(full.slots().map(|(slot, header)| self.count(slot, header)));
+        let seen = self.parked.follow(&Counting::of(&*self.verifier), full);
+        seen.into_iter().for_each(|what| self.note(what));
         let is_cut_over =
             self.verifier.rules().protocol.is_signed_only() || !self.chains.is_empty();
         for ((slot, header), before) in full.slots().zip(marks) {
@@ -184,7 +189,7 @@ impl Chains {
         );
     }
 
-    fn tip(&self, account: Account) -> Option<ChainTip> {
+    pub fn tip(&self, account: Account) -> Option<ChainTip> {
         let last = self.chain(account).last()?;
         let chain = last.after(&*self.verifier);
         Some(ChainTip { term: last.header.part.term, slot: last.slot, chain })
@@ -192,7 +197,7 @@ impl Chains {
 
     /// The chain hash before the batch at `slot`, if that counts.
     fn count(&mut self, slot: Slot, header: &Header) -> Option<Digest> {
-        let epoch = header.generation.epoch();
+        let (epoch, was_parked) = (header.generation.epoch(), self.parked.contains(header));
         let (lane, header, verifier) = (header.lane, header.payer()?, self.verifier.clone());
         let (part, counting) = (header.part, Counting::of(&*verifier));
         if !self.liars.contains(lane) {
@@ -215,7 +220,13 @@ impl Chains {
         let names_others = part.context.is_some_and(|it| it.parties != counting.parties);
         let is_outdated = is_outdated || (names_others && header.length > 0);
         let tip = self.tip(part.account);
+        // A parked batch counts only right after its predecessor, by the heights that both claim.
+        let height = |it: &PayerHeader| it.part.context.map(|it| it.height);
+        let is_released = self.chain(part.account).last().is_some_and(|last| {
+            last.slot.next() == slot && height(&last.header).map(|it| it + 1) == height(&header)
+        });
         let (counts, what) = match tip {
+            _ if was_parked && !is_released => (false, "stale-batch"),
             _ if !is_own && !is_thiefs => (false, "forged-batch"),
             _ if is_outdated => (false, "outdated-batch"),
             Some(tip) if tip.term == part.term && tip.chain == part.previous => {

@@ -36,6 +36,7 @@ mod counting;
 mod keys;
 pub mod lies;
 mod network;
+mod parked;
 mod payers;
 mod rehearsal;
 mod scheduler;
@@ -49,18 +50,18 @@ mod world;
 pub use audit::{Outcome, Request};
 pub use chaos::{
     History, play, play_ailing, play_handovers, play_kept_archives, play_leases, play_mirrors,
-    play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
-    play_time,
+    play_mirrors_and_handovers, play_old_disks, play_parking, play_payers, play_resizes,
+    play_restoring, play_time,
 };
-pub use cluster::{Cluster, Cut, EarlierRelease};
+pub use cluster::{Cluster, Cut, EarlierRelease, Scatterer};
 pub use keys::Signatures;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;
 pub use seeds::{
     Tally, play_all, play_all_ailing, play_all_handovers, play_all_kept_archives, play_all_leases,
-    play_all_mirrors, play_all_mirrors_and_handovers, play_all_old_disks, play_all_payers,
-    play_all_resizes, play_all_restoring, play_all_time,
+    play_all_mirrors, play_all_mirrors_and_handovers, play_all_old_disks, play_all_parking,
+    play_all_payers, play_all_resizes, play_all_restoring, play_all_time,
 };
 pub use shape::Shape;
 pub use world::MirrorTraffic;

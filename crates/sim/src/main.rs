@@ -73,6 +73,11 @@ struct Arguments {
     // a lease. Turn it on after a change to lanes or handovers. See journal/leases-on-pieces.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "resizes", "mirrors", "time"])]
     leases: bool,
+    /// Plays the histories in which payers scatter their batches over the lanes, and blocks park them.
+    // Tries rule X21 amid other faults. Off because it replaces the ordinary histories, which have no payers. Turn it
+    // on after a change to blocks, the chunk store or recovery. See journal/parking-early-batches.md.
+    #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "resizes", "mirrors", "time", "leases"])]
+    parking: bool,
 }
 
 #[derive(Subcommand)]
@@ -117,6 +122,7 @@ fn main() -> ExitCode {
         mirrors,
         time,
         leases,
+        parking,
     } = Arguments::parse();
     match command {
         Command::Run { seeds, from } => {
@@ -126,6 +132,7 @@ fn main() -> ExitCode {
                 (_, true) => play_all_kept_archives(seeds),
                 _ if time => tidelog_sim::play_all_time(seeds),
                 _ if leases => tidelog_sim::play_all_leases(seeds),
+                _ if parking => tidelog_sim::play_all_parking(seeds),
                 _ if payers => play_all_payers(seeds),
                 _ if restoring => play_all_restoring(seeds),
                 _ if old_disks => play_all_old_disks(seeds),
@@ -147,6 +154,7 @@ fn main() -> ExitCode {
                 (_, true) => play_kept_archives(seed),
                 _ if time => tidelog_sim::play_time(seed),
                 _ if leases => tidelog_sim::play_leases(seed),
+                _ if parking => tidelog_sim::play_parking(seed),
                 _ if payers => play_payers(seed),
                 _ if restoring => play_restoring(seed),
                 _ if old_disks => play_old_disks(seed),

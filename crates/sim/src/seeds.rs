@@ -11,8 +11,8 @@ use tidelog_core::View;
 
 use crate::{
     History, play, play_ailing, play_handovers, play_kept_archives, play_leases, play_mirrors,
-    play_mirrors_and_handovers, play_old_disks, play_payers, play_resizes, play_restoring,
-    play_time,
+    play_mirrors_and_handovers, play_old_disks, play_parking, play_payers, play_resizes,
+    play_restoring, play_time,
 };
 
 /// After this many failures the remaining seeds are not played.
@@ -102,6 +102,11 @@ pub fn play_all_time(seeds: Range<u64>) -> Tally {
 /// Like [`play_all`], for the histories of [`play_leases`].
 pub fn play_all_leases(seeds: Range<u64>) -> Tally {
     tally(seeds, " --leases", play_leases)
+}
+
+/// Like [`play_all`], for the histories of [`play_parking`].
+pub fn play_all_parking(seeds: Range<u64>) -> Tally {
+    tally(seeds, " --parking", play_parking)
 }
 
 /// `flags` make the command replay a history of `play`.

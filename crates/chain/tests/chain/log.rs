@@ -96,6 +96,8 @@ impl Log {
         let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
         let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
         let timestamp = self.checked_at;
+        // Without its account's height, an early batch is stale at once, as one beyond the room is.
+        self.last.parking = Parking::default();
         self.last = self.last.child(
             &self.counting,
             Digest::ZERO,

@@ -131,14 +131,10 @@ fn decide(
                     return Some(false);
                 };
                 let block = |number| blocks.get(number).ok()?;
+                let (lane, id) = (caller.seat?, batch.id());
                 let block =
-                    FullBlock::first_to_reach((caller.seat?, batch.id()), (searched, last), block)?;
-                Some(
-                    block
-                        .headers
-                        .iter()
-                        .any(|it| Some(it.lane) == caller.seat && it.tip() == batch),
-                )
+                    FullBlock::first_after((searched, last), block, |it| it.has_settled(lane, id))?;
+                Some(block.headers.iter().any(|it| it.lane == lane && it.tip() == batch))
             };
             batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }

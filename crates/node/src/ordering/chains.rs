@@ -4,12 +4,13 @@
 //! It blocks on the disk, and is synchronous so that the simulator runs it too.
 
 use tidelog_core::{
-    Account, BlockNumber, ChainQuery, CountedBatch, Digest, FullBlock, PayerHeader, Slot, Verifier,
+    Account, BlockNumber, ChainQuery, CountedBatch, Digest, FullBlock, PayerHeader, Room, Slot,
+    Verifier,
 };
 use tidelog_store::Store;
 
 /// How far back a batch that is sent again is looked for: twice as far as a gateway has batches unanswered.
-const RESENT_BATCHES: usize = 64;
+const RESENT_BATCHES: usize = 2 * Room::MOST_AHEAD as usize;
 
 /// A block that the chain leads to is not here: it was skipped and is not fetched yet, or it cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,13 +34,11 @@ pub fn find_counted(
     header: &PayerHeader,
     digest: Digest,
 ) -> Option<Slot> {
-    let part = header.part;
+    let rank = |it: &PayerHeader| (it.part.term, it.part.context.map(|it| it.height));
     let mut batches =
-        backwards(store, part.account, None).take(RESENT_BATCHES).map_while(Result::ok);
+        backwards(store, header.part.account, None).take(RESENT_BATCHES).map_while(Result::ok);
     let is_it = |it: &CountedBatch| it.digest(cluster) == digest;
-    let is_earlier =
-        |it: &CountedBatch| it.header.part.term < part.term || it.after(cluster) == part.previous;
-    batches.find(|it| is_it(it) || is_earlier(it)).filter(is_it).map(|it| it.slot)
+    batches.find(|it| is_it(it) || rank(&it.header) < rank(header)).filter(is_it).map(|it| it.slot)
 }
 
 fn backwards(

@@ -18,7 +18,8 @@ use crate::step::Event;
 pub(crate) struct CarriedQueue(BTreeMap<StreamId, VecDeque<CheckedBatch>>);
 
 impl CarriedQueue {
-    /// Queues `checked` behind the others of its stream, unless the quota could never let it pass.
+    /// Queues `checked`, unless the quota could never let it pass. It overtakes those of its stream
+    /// that follow it in its account's chain, since they cannot count without it.
     pub fn add(
         &mut self,
         cx: &Context,
@@ -36,7 +37,12 @@ impl CarriedQueue {
         if queue.len() >= StreamId::MOST_WAITING {
             return Err(DropReason::Unavailable);
         }
-        queue.push_back(checked);
+        let follows = |it: &CheckedBatch| {
+            let [this, other] = [&checked, it].map(|it| it.header.part);
+            (other.account, other.term) == (this.account, this.term)
+                && other.context.map(|it| it.height) > this.context.map(|it| it.height)
+        };
+        queue.insert(queue.iter().position(follows).unwrap_or(queue.len()), checked);
         Ok(())
     }
 
@@ -58,17 +64,13 @@ impl CarriedQueue {
         })
     }
 
-    /// Drops the streams whose next batch would wait too long for the clock (rule T1). If this
+    /// Drops the batches that would wait too long for the clock (rule T1). If this
     /// validator does not know the time, that says nothing against the gateway's clock.
     pub fn drop_far_ahead(&mut self, cx: &mut Context) {
         let why = cx.clock.known().map_or(DropReason::Unavailable, DropReason::Ahead);
-        let ahead = self.next_timestamps().filter(|it| !cx.clock.is_within(it.1, FAR_AHEAD));
-        for (stream, _) in Vec::from_iter(ahead) {
-            if let Some(checked) = self.take(stream, usize::MAX) {
-                cx.emit(Event::Carried(stream, CarryNews::Dropped(checked.digest, why)));
-            }
-            self.drop_rest(cx, stream);
-        }
+        self.drop_where(cx, why, |cx, batch| {
+            batch.header.part.context.is_some_and(|it| !cx.clock.is_within(it.timestamp, FAR_AHEAD))
+        });
     }
 
     /// Drops what waits for a client that has gone.
@@ -76,22 +78,22 @@ impl CarriedQueue {
         self.0.remove(&stream);
     }
 
-    /// Drops what waits behind a batch that was dropped, since it could only become stale.
-    pub(super) fn drop_rest(&mut self, cx: &mut Context, stream: StreamId) {
-        for checked in self.0.remove(&stream).into_iter().flatten() {
-            cx.emit(Event::Carried(stream, CarryNews::Dropped(checked.digest, DropReason::Behind)));
-        }
-    }
-
-    /// Drops the streams with a batch whose key or code a new charter has ended.
-    pub(super) fn drop_unfit(&mut self, cx: &mut Context) {
-        let unfit = self
-            .0
-            .iter()
-            .filter(|(_, queue)| !queue.iter().all(|it| can_get_votes(cx, &it.header, it.code)));
-        for stream in Vec::from_iter(unfit.map(|(stream, _)| *stream)) {
-            self.drop_rest(cx, stream);
-        }
+    pub(super) fn drop_where(
+        &mut self,
+        cx: &mut Context,
+        why: DropReason,
+        which: impl Fn(&Context, &CheckedBatch) -> bool,
+    ) {
+        self.0.retain(|stream, queue| {
+            queue.retain(|batch| {
+                let is_dropped = which(cx, batch);
+                if is_dropped {
+                    cx.emit(Event::Carried(*stream, CarryNews::Dropped(batch.digest, why)));
+                }
+                !is_dropped
+            });
+            !queue.is_empty()
+        });
     }
 
     /// The next batch of `stream`, if it has at most `room` bytes.

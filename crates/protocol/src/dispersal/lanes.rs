@@ -157,7 +157,10 @@ impl Lanes {
 
     pub fn on_block(&mut self, cx: &mut Context, block: &FullBlock) {
         let (head, fenced) = (block.block.number, *self.head().1 != block.fences);
-        cx.env.loads.on_ordered(&block.headers);
+        // A batch is charged once, by the block that takes it from its lane (rule L7).
+        let is_new = |it: &Header| it.id() > self.lanes[it.lane.index()].voter.ordered.id();
+        let taken = Vec::from_iter(block.kept_headers().copied().filter(is_new));
+        cx.env.loads.on_ordered(&taken);
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
             lane.voter.on_loads(cx);
             if lane.voter.ordered != *tip {
@@ -171,7 +174,7 @@ impl Lanes {
                 lane.certificates.retain(|it| is_usable(cx, it, (head, &block.fences)));
             }
         }
-        for header in &block.headers {
+        for header in &taken {
             self.lanes[header.lane.index()].voter.rates.on_ordered(cx.now(), header);
         }
         self.fences.insert(block.block.number, block.fences.clone());

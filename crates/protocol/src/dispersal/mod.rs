@@ -12,6 +12,7 @@ mod certificates;
 mod disperser;
 mod lanes;
 mod owner;
+mod parked_sendings;
 mod pending;
 mod proofs;
 mod rounds;

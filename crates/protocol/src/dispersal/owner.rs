@@ -1,8 +1,8 @@
 //! A validator's own lane: sealing batches, and seeing each of them into the log exactly once
 //! (rules L1, L8 and L9).
 //!
-//! A sealed batch stays here until a block gives it a slot. If the lane's ordered tip passes it
-//! without that, it is void, and its bytes are sealed again.
+//! A sealed batch stays here until a block gives it a slot or parks it. If the lane's ordered tip
+//! passes it without that, it is void, and its bytes are sealed again.
 //!
 //! Of a payer's signed batch it keeps only the header (rule X6). The bytes are its gateway's to send again,
 //! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
@@ -16,12 +16,13 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, Beat, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock,
-    Generation, Header, HeaderPart, Lease, Pages, Quota, Slot, Thresholds, Timestamp, Tip,
-    ValidatorId, View,
+    Generation, Header, HeaderPart, Lease, Pages, Parked, PayerHeader, Quota, Slot, Thresholds,
+    Timestamp, Tip, ValidatorId, View,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
 use super::disperser::Disperser;
+use super::parked_sendings::ParkedSendings;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -33,6 +34,7 @@ use crate::wire::{Key, Record, SignedHeader};
 pub(crate) struct Owner {
     pub pending: PendingQueue,
     pub carried: CarriedQueue,
+    pub parked: ParkedSendings,
     pub disperser: Disperser,
     /// The hash of the charter that its operator wants ordered (rule H3).
     pub charter: Option<Digest>,
@@ -162,6 +164,7 @@ impl Owner {
         let mut owner = Self {
             pending: PendingQueue::default(),
             carried: CarriedQueue::default(),
+            parked: ParkedSendings::default(),
             disperser: Disperser::new(head.fences.clone()),
             charter: None,
             unordered,
@@ -184,7 +187,8 @@ impl Owner {
         self.disperser = Disperser::new(first.fences.clone());
         self.leave_generation(cx, Generation::start_of(cx.epoch()));
         self.note_passed(cx, first);
-        self.carried.drop_unfit(cx);
+        let is_unfit = |cx: &Context, it: &CheckedBatch| !can_get_votes(cx, &it.header, it.code);
+        self.carried.drop_where(cx, DropReason::Unavailable, is_unfit);
     }
 
     /// Whether more is unordered than `quota` allows, as after it was lowered. Voters that hold the
@@ -266,13 +270,26 @@ impl Owner {
         self.disperser.abandon(ordered.id());
     }
 
-    /// Settles the own batches that `block` holds, and returns their slots. It may be a new head,
-    /// or the [block in doubt](Self::block_in_doubt).
-    pub fn settle(&mut self, cx: &mut Context, block: &FullBlock) -> Vec<Slot> {
-        let me = cx.me();
-        let own = block.slots().filter(|(_, header)| header.lane == me);
-        let settled = own.filter(|(slot, header)| self.settle_batch(cx, *slot, header));
-        let slots = settled.map(|(slot, _)| slot).collect();
+    /// Settles the own batches that `block` holds or lists as parked, and returns the slots that
+    /// somebody waits for. It may be a new head, or the [block in doubt](Self::block_in_doubt).
+    /// `parked_copy` finds a signed batch in the head's list.
+    pub fn settle(
+        &mut self,
+        cx: &mut Context,
+        block: &FullBlock,
+        parked_copy: impl Fn(&PayerHeader) -> Option<Parked>,
+    ) -> Vec<Slot> {
+        let (me, mut slots) = (cx.me(), self.parked.settle(cx, block));
+        for (slot, header) in block.slots().filter(|(_, header)| header.lane == me) {
+            // This copy is stale, but its client wants to know what becomes of the other.
+            match header.payer().and_then(|it| parked_copy(&it)) {
+                Some(copy) => self.settle_as_parked(cx, header.tip(), &copy),
+                None => slots.extend(self.settle_batch(cx, slot, header).then_some(slot)),
+            }
+        }
+        for own in block.parking.list().iter().filter(|it| it.tip.lane == me) {
+            self.settle_as_parked(cx, own.tip, own);
+        }
         let (number, ordered) = (block.block.number, block.tip(me).id());
         for (id, sealed) in &mut self.unordered {
             if (*id > ordered && sealed.passed.is_none()) || sealed.searched.next() == number {
@@ -280,6 +297,18 @@ impl Owner {
             }
         }
         slots
+    }
+
+    /// Takes the signed batch at `tip` off the lane, if it is still there. Its client waits for `copy`.
+    fn settle_as_parked(&mut self, cx: &mut Context, tip: Tip, copy: &Parked) {
+        if self.unordered.get(&tip.id()).is_none_or(|it| it.signed.header.tip() != tip) {
+            return;
+        }
+        cx.delete(Key::OwnBatch(tip.id()));
+        let origin = self.unordered.remove(&tip.id()).map(|sealed| sealed.origin);
+        if let Some(Origin::Carried(Some(Sending { stream, digest, .. }))) = origin {
+            self.parked.add(cx, stream, digest, copy);
+        }
     }
 
     /// Settles an own batch that is known to have `slot`, and says whether it was still waiting.
@@ -372,8 +401,8 @@ impl Owner {
         }
     }
 
-    /// Drops the void batches of payers and leavers, with all that waits behind them. Sealing one again could
-    /// block the lane, since it cannot be split.
+    /// Drops the void batches of payers and leavers. Sealing one again could block the lane, since it
+    /// cannot be split.
     pub fn drop_void_carried(&mut self, cx: &mut Context) {
         self.drop_carried(cx, |cx, it| !it.is_carried_over(cx));
     }
@@ -385,7 +414,6 @@ impl Owner {
             cx.delete(Key::OwnBatch(id));
             if let Origin::Carried(Some(Sending { stream, digest, .. })) = sealed.origin {
                 cx.emit(Event::Carried(stream, CarryNews::Dropped(digest, DropReason::Void)));
-                self.carried.drop_rest(cx, stream);
             } else if let Origin::HandedOn(ticket) = sealed.origin {
                 cx.emit(Event::Refused { ticket, why: Refusal::Recovering });
             }
@@ -398,9 +426,7 @@ impl Owner {
         for ticket in std::mem::take(&mut self.pending).tickets() {
             cx.emit(Event::Refused { ticket, why: Refusal::Recovering });
         }
-        for stream in Vec::from_iter(self.carried.streams()) {
-            self.carried.drop_rest(cx, stream);
-        }
+        self.carried.drop_where(cx, DropReason::Unavailable, |_, _| true);
     }
 
     /// The accepted batches that it has not seen ordered, oldest first, each with a block up to which it is not.

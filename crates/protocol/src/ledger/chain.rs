@@ -5,13 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BatchId, BlockNumber, Counting, FullBlock, Header, OrderProof, Slot, Tip, ValidatorId,
-    ValidatorSet,
+    Ack, BatchId, BlockNumber, Counting, FullBlock, Header, OrderProof, Parked, PayerHeader, Slot,
+    Tip, ValidatorId, ValidatorSet,
 };
 
 use super::acks::Acks;
 use super::fast_forward::{FastForward, recent_blocks};
 use super::own_slots::OwnSlots;
+use super::parked_headers::ParkedHeaders;
 use super::pending::Pending;
 use crate::agreement::Agreement;
 use crate::context::Context;
@@ -30,6 +31,7 @@ pub(crate) struct Ledger {
     /// Consecutive, and never empty. The last is the head.
     recent: VecDeque<Arc<FullBlock>>,
     pending: BTreeMap<BlockNumber, Pending>,
+    parked: ParkedHeaders,
     acks: Acks,
     fast_forward: Option<FastForward>,
     pub own_slots: OwnSlots,
@@ -60,11 +62,13 @@ impl Ledger {
             storage,
             recent: found.filter(|blocks| !blocks.is_empty()).unwrap_or_else(|| [first].into()),
             pending: BTreeMap::new(),
+            parked: ParkedHeaders::default(),
             acks: Acks::new(cx),
             fast_forward: None,
             own_slots: OwnSlots::default(),
         };
         ledger.acks.on_newest(cx.me(), ledger.number());
+        ledger.load_parked_headers();
         Ok((ledger, lost_head))
     }
 
@@ -91,6 +95,29 @@ impl Ledger {
         let age = self.number().0.checked_sub(number.0)?;
         let recent = self.recent.iter().rev().nth(usize::try_from(age).ok()?);
         recent.cloned().or_else(|| self.storage.block(number).ok()?)
+    }
+
+    /// The only block after `searched` that can give a slot to the batch `id` of `lane`, unless the
+    /// search for it meets a gap.
+    pub fn block_that_settles(
+        &self,
+        (lane, id): (ValidatorId, BatchId),
+        searched: BlockNumber,
+    ) -> Option<Arc<FullBlock>> {
+        let range = (searched, self.number());
+        FullBlock::first_after(range, |it| self.block(it), |it| it.has_settled(lane, id))
+    }
+
+    /// The copy of a signed batch that the head lists as parked, in whichever lane.
+    pub fn parked_copy(&self, payer: &PayerHeader) -> Option<Parked> {
+        let rival = self.head().parking.rival_of(payer)?;
+        (self.parked.get(rival)?.payer()? == *payer).then_some(*rival)
+    }
+
+    fn load_parked_headers(&mut self) {
+        let mut parked = std::mem::take(&mut self.parked);
+        parked.load(self.head(), |number| self.block(number));
+        self.parked = parked;
     }
 
     /// The newest block that at least one honest validator has.
@@ -183,6 +210,7 @@ impl Ledger {
                 self.pending.get_mut(&number).into_iter().for_each(|it| it.offer_cut(&cut));
             }
             LedgerMessage::Headers(number, headers) => {
+                self.parked.offer(&head, &headers);
                 if let Some(pending) = self.pending.get_mut(&number) {
                     pending.offer_headers(cx, &head, lanes, &headers);
                 }
@@ -240,6 +268,7 @@ impl Ledger {
     ) {
         let (head, instance) = (self.head().clone(), decision.proof.ballot().instance);
         self.on_proof(cx, agreement, from, decision.proof);
+        self.parked.offer(&head, headers);
         if let Some(pending) = self.pending.get_mut(&instance) {
             pending.offer_cut(&decision.cut);
             pending.offer_headers(cx, &head, lanes, headers);
@@ -263,7 +292,10 @@ impl Ledger {
             LedgerMessage::WantDecisions(first) => (0..LedgerMessage::DECISIONS)
                 .map_while(|ahead| decided(first.plus(ahead)))
                 .map(|(decision, block)| {
-                    LedgerMessage::Decided(Box::new(decision), block.headers.clone())
+                    LedgerMessage::Decided(
+                        Box::new(decision),
+                        block.kept_headers().copied().collect(),
+                    )
                 })
                 .collect(),
             LedgerMessage::WantProofs(first) => {
@@ -291,8 +323,7 @@ impl Ledger {
         }
     }
 
-    /// Where a block after `searched` has ordered a batch of `lane`, with this validator's ack. That
-    /// can only be the first block whose tip reaches the batch, which a binary search finds.
+    /// Where a block after `searched` has ordered a batch of `lane`, with this validator's ack.
     fn find_slot(
         &self,
         cx: &Context,
@@ -300,9 +331,8 @@ impl Ledger {
         id: BatchId,
         searched: BlockNumber,
     ) -> Option<OrderProof> {
-        let block =
-            FullBlock::first_to_reach((lane, id), (searched, self.number()), |it| self.block(it))?;
-        let (slot, _) = block.slots().find(|(_, it)| (it.lane, it.id()) == (lane, id))?;
+        let block = self.block_that_settles((lane, id), searched)?;
+        let slot = block.slot_of(lane, id)?;
         let signature = cx.signer.sign(&block.block.statement());
         block.prove(slot, vec![Ack { signer: cx.me(), signature, epoch: cx.verifier.epoch() }])
     }
@@ -311,7 +341,7 @@ impl Ledger {
     fn headers(&self, lanes: &Lanes, number: BlockNumber, tips: &[Tip]) -> Vec<Header> {
         if let Some(block) = self.block(number) {
             let asked: ValidatorSet = tips.iter().map(|tip| tip.lane).collect();
-            return block.headers.iter().filter(|it| asked.contains(it.lane)).copied().collect();
+            return block.kept_headers().filter(|it| asked.contains(it.lane)).copied().collect();
         }
         let chain =
             |tip| std::iter::successors(lanes.header(tip), |it| lanes.header(&it.parent_tip()));
@@ -329,12 +359,16 @@ impl Ledger {
         sources: impl FnOnce(&mut Env, bool) -> Option<Vec<ValidatorId>>,
     ) -> Vec<Arc<FullBlock>> {
         let (head, next) = (self.head().clone(), self.number().next());
+        if self.pending.contains_key(&next) {
+            self.load_parked_headers();
+        }
         let assembled = self.pending.get_mut(&next).and_then(|pending| {
             let ballot = *pending.proof.ballot();
             if let Some(cut) = agreement.cut(next, &ballot.cut) {
                 pending.offer_cut(cut);
             }
-            let assembly = pending.assemble(&Counting::of(&*cx.verifier), &head, lanes);
+            let assembly =
+                pending.assemble(&Counting::of(&*cx.verifier), &head, lanes, &self.parked);
             let ask = |request| {
                 if let Some(sources) = sources(&mut cx.env, pending.cut.is_some()) {
                     cx.send_now(sources.into_iter().chain([ballot.proposer]), request);
@@ -363,6 +397,7 @@ impl Ledger {
     pub fn enter(&mut self, cx: &mut Context, first: &Arc<FullBlock>) {
         (self.pending, self.fast_forward, self.own_slots) = Default::default();
         self.recent = [first.clone()].into();
+        self.parked.on_head(first);
         self.acks.enter(cx, self.number());
         self.acks.on_newest(cx.me(), self.number());
         self.publish_head(cx);
@@ -386,6 +421,7 @@ impl Ledger {
             self.recent.pop_front();
         }
         self.recent.push_back(block.clone());
+        self.parked.on_head(block);
         self.pending.retain(|instance, _| *instance > number);
         self.fast_forward.take_if(|it| it.target <= number);
         self.acks.on_newest(cx.me(), number);

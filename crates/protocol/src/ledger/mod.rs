@@ -8,6 +8,7 @@ mod acks;
 mod chain;
 mod fast_forward;
 mod own_slots;
+mod parked_headers;
 mod pending;
 
 pub(crate) use chain::Ledger;

@@ -1,9 +1,11 @@
 //! A decision on its way to being a block (rules O1 and O2).
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use tidelog_core::{Counting, FullBlock, Header, Tip, codec};
+use tidelog_core::{Counting, FullBlock, Header, Parked, Tip, codec};
 
+use super::parked_headers::ParkedHeaders;
 use crate::context::Context;
 use crate::dispersal::Lanes;
 use crate::wire::{Cut, Decision, ElectedCertificate, LedgerMessage};
@@ -68,20 +70,30 @@ impl Pending {
         counting: &Counting,
         head: &FullBlock,
         lanes: &Lanes,
+        parked: &ParkedHeaders,
     ) -> Result<FullBlock, LedgerMessage> {
         let ballot = *self.proof.ballot();
         assert_eq!(ballot.instance, head.block.number.next(), "blocks are made in order (rule O1)");
         let missing = self.gather(head, |tip| lanes.header(tip));
         match &self.cut {
-            Some(cut) if missing.is_empty() => Ok(self.block(counting, head, cut)),
+            Some(cut) if missing.is_empty() => self
+                .block(counting, head, cut, parked)
+                .map_err(|lacking| LedgerMessage::WantHeaders(lacking.block, vec![lacking.tip])),
             Some(_) => Err(LedgerMessage::WantHeaders(ballot.instance, missing)),
             None => Err(LedgerMessage::WantCut(ballot.instance, ballot.cut)),
         }
     }
 
-    /// Each lane moves to the cut's tip if that is higher. The new batches take their slots lane
-    /// after lane, and the first lane rotates so that none is always first.
-    fn block(&self, counting: &Counting, head: &FullBlock, cut: &Cut) -> FullBlock {
+    /// Each lane moves to the cut's tip if that is higher. The new batches are taken lane
+    /// after lane, and the first lane rotates so that none is always first. The error is a parked
+    /// batch that gets a slot, and whose header is missing.
+    fn block(
+        &self,
+        counting: &Counting,
+        head: &FullBlock,
+        cut: &Cut,
+        parked: &ParkedHeaders,
+    ) -> Result<FullBlock, Parked> {
         let first = (head.block.number.next().0 % head.tips.len() as u64) as usize;
         let (last_lanes, first_lanes) =
             cut.tips.split_at(cut.tips.partition_point(|it| it.lane.index() < first));
@@ -96,14 +108,14 @@ impl Pending {
             tips[tip.lane.index()] = *tip;
         }
         let decision = codec::encode(&Decision { proof: self.proof.clone(), cut: cut.clone() });
-        head.child(
-            counting,
-            self.proof.ballot().cut,
-            cut.timestamp.known(),
-            headers,
-            tips,
-            decision,
-        )
+        let last_sought = Cell::new(None);
+        let find = |batch: &Parked| {
+            last_sought.set(Some(*batch));
+            parked.get(batch)
+        };
+        let cut = (self.proof.ballot().cut, cut.timestamp.known());
+        let block = head.child_with(counting, cut, &headers, tips, decision, find);
+        block.ok_or_else(|| last_sought.get().expect("only a missing header stops a block"))
     }
 }
 

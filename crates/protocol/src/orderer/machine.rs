@@ -285,6 +285,9 @@ impl Orderer {
         if self.epochs.as_ref().is_some_and(|it| it.is_unsteady(self.cx.now())) {
             self.own_lane().advise(stream);
         }
+        if let Some(copy) = self.ledger.parked_copy(&checked.header).filter(|_| self.is_taking()) {
+            return self.owner.parked.add(&mut self.cx, stream, digest, &copy);
+        }
         let queued = match self.is_taking() {
             true => self.owner.carried.add(&self.cx, stream, checked),
             false => Err(DropReason::Unavailable),
@@ -338,7 +341,11 @@ impl Orderer {
             let is_ending = self.ending.last_block().is_some_and(|last| head < last);
             let stays = self.keeps_seat() && self.ending.last_block().is_none();
             self.own_lane().tick(knows_the_order && stays);
-            self.own_lane().drive(restoration.last_block(head).is_none() || is_ending);
+            let is_restoring = restoration.settled_block(self.ledger.head()).is_none();
+            // Parked chunks cannot be evicted, and the batches that would release them need room.
+            let is_clogged = !self.ledger.head().parking.list().is_empty()
+                && !self.ledger.storage().has_room_for_chunks();
+            self.own_lane().drive(is_restoring || is_ending || is_clogged);
         }
         if knows_the_order {
             self.lanes.drive(&mut self.cx, || self.ledger.storage().has_room_for_chunks());
@@ -391,7 +398,7 @@ impl Orderer {
 
     pub(super) fn on_block(&mut self, block: &Arc<FullBlock>) {
         let (number, decision) = (block.block.number, Decision::of(block));
-        if block.headers.iter().any(|header| header.lane == self.cx.me()) {
+        if block.kept_headers().any(|header| header.lane == self.cx.me()) {
             self.resend_certificates = Backoff::new(self.cx.now(), RESEND_AFTER);
         }
         self.recovery.on_block(&mut self.cx, block);
@@ -440,7 +447,10 @@ impl Ordering for Orderer {
             }),
             Input::Carry(stream, checked) => self.carry(stream, *checked),
             Input::Advise(stream) => self.own_lane().advise(stream),
-            Input::HangUp(stream) => self.owner.carried.hang_up(stream),
+            Input::HangUp(stream) => {
+                self.owner.carried.hang_up(stream);
+                self.owner.parked.hang_up(stream);
+            }
             Input::Barrier { ticket, nonce } => {
                 self.admit(ticket, |it| it.owner.pending.add_barrier(ticket, nonce))
             }
@@ -514,7 +524,7 @@ impl Ordering for Orderer {
             beat: head.block.beat(),
             clock_doubt: self.cx.clock.doubt(),
             clock_ahead_ms: self.cx.clock.ahead_ms(env),
-            restore_block: self.recovery.restore_block(self.head()),
+            restore_block: self.recovery.restore_block(head),
             restore_to: self.recovery.restore_to(&self.ledger),
             chunk_losses: self.recovery.chunk_losses(),
             cluster_block: self.ledger.cluster_block(&self.cx),

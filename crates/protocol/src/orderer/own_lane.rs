@@ -63,6 +63,7 @@ impl OwnLane<'_> {
     /// it seals batches even if they are empty.
     pub fn drive(&mut self, blocks_wanted: bool) {
         self.search_skipped_blocks();
+        self.search_for_released();
         self.ask_for_slots();
         self.owner.limit_doubt(self.cx);
         self.owner.drop_void_carried(self.cx);
@@ -182,7 +183,7 @@ impl OwnLane<'_> {
     }
 
     fn settle(&mut self, block: &Arc<FullBlock>) {
-        for slot in self.owner.settle(self.cx, block) {
+        for slot in self.owner.settle(self.cx, block, |it| self.ledger.parked_copy(it)) {
             self.ledger.prove(self.cx, block, slot);
         }
     }
@@ -193,6 +194,15 @@ impl OwnLane<'_> {
             self.owner.settle_batch(self.cx, proof.slot, &proof.header);
             self.cx.emit(Event::Saved(proof));
         }
+    }
+
+    /// Looks for a parked batch that a skipped block has released, once backfilling has brought that.
+    fn search_for_released(&mut self) {
+        let Some((tip, listed_in)) = self.owner.parked.in_doubt(self.ledger.head()) else { return };
+        if let Some(block) = self.ledger.block_that_settles((tip.lane, tip.id()), listed_in) {
+            self.settle(&block);
+        }
+        self.cx.env.wake_at(self.cx.now() + SEARCH_EVERY);
     }
 
     fn search_skipped_blocks(&mut self) {

@@ -1,9 +1,10 @@
 //! The phases between a start and the first vote (rules K2 to K6, X18 and X19).
 
+use std::cell::Cell;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{BlockNumber, FullBlock, Generation, Slot, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, FullBlock, Generation, Parking, Slot, ValidatorId, ValidatorSet};
 
 use super::counter::{Counter, PeerStamps};
 use crate::backoff::Backoff;
@@ -23,6 +24,8 @@ pub(crate) struct Recovery {
     counter: Counter,
     peer_stamps: PeerStamps,
     restoration: Restoration,
+    /// The last answers of `restore_block` and `restore_to`, which spare it a search of old blocks.
+    restored_end: Cell<(BlockNumber, Slot)>,
     /// The head that its records belong to, while it fetches the recent blocks that end with that.
     /// It has forgotten no vote, but stays in `Phase::Checking`, since its parts are at the genesis.
     lost_head: Option<BlockNumber>,
@@ -96,6 +99,7 @@ impl Recovery {
             counter: Counter::new(cx, records),
             peer_stamps: PeerStamps::new(cx, records),
             restoration,
+            restored_end: Cell::default(),
             lost_head,
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
@@ -194,19 +198,27 @@ impl Recovery {
         self.restoration
     }
 
-    /// The last block that may order a batch on a lost vote, once `head` has reached it.
-    pub fn restore_block(&self, head: BlockNumber) -> Option<BlockNumber> {
-        self.restoration.last_block(head).filter(|_| !matches!(self.phase, Phase::Asking(_)))
+    /// The last block that may take a batch on a lost vote, once all such batches have slots by `head`.
+    pub fn restore_block(&self, head: &FullBlock) -> Option<BlockNumber> {
+        self.restoration.settled_block(head).filter(|_| !matches!(self.phase, Phase::Asking(_)))
     }
 
-    /// The end of that block. Until it is at hand, more than the whole log is in doubt.
+    /// The end of the first block by which they have. Until that is at hand, more than the whole log
+    /// is in doubt.
     pub fn restore_to(&self, ledger: &Ledger) -> Slot {
         let head = &ledger.head().block;
-        match self.restore_block(head.number) {
-            None => head.end_slot().next(),
-            Some(BlockNumber(0)) => Slot(0),
-            Some(last) => ledger.block(last).map_or(*head, |it| it.block).end_slot(),
-        }
+        let last = match (self.restore_block(ledger.head()), self.restored_end.get()) {
+            (None, _) => return head.end_slot().next(),
+            (Some(last), (known, end)) if last == known => return end,
+            (Some(last), _) => last,
+        };
+        let range = (last.minus(1), last.plus(Parking::BLOCKS).min(head.number));
+        let is_settled = |it: &FullBlock| self.restoration.settled_block(it).is_some();
+        let found = ledger.block(last).filter(|it| is_settled(it));
+        let found =
+            found.or_else(|| FullBlock::first_after(range, |it| ledger.block(it), is_settled));
+        found.iter().for_each(|it| self.restored_end.set((last, it.block.end_slot())));
+        found.map_or(*head, |it| it.block).end_slot()
     }
 
     /// Chunks are gone that it voted for, as of `block` at the latest (rule K6).

@@ -2,8 +2,8 @@
 //!
 //! A validator that has lost chunks does not know which batches it voted for, and a certificate
 //! with its vote may turn up at any later time. So it first has itself fenced (rule L10). From W
-//! blocks after the fence no batch is ordered on a vote from before, so it owes a share of each slot
-//! up to there, and of no other.
+//! blocks after the fence no batch is taken on a vote from before. What was taken by then may still be
+//! parked (rule X21), so it owes a share of each slot until all of that has one, and of no other.
 
 use tidelog_core::{BlockNumber, FullBlock, Rules, ValidatorId};
 
@@ -37,8 +37,14 @@ impl Restoration {
         })
     }
 
-    /// The last block that may need restoring, once the log has reached it.
-    pub fn last_block(self, head: BlockNumber) -> Option<BlockNumber> {
+    /// The last block that may take a batch on a lost vote, once all such batches have slots by `block`.
+    pub fn settled_block(self, block: &FullBlock) -> Option<BlockNumber> {
+        let last = self.last_block(block.block.number)?;
+        block.parking.list().iter().all(|it| it.block > last).then_some(last)
+    }
+
+    /// The same, once the log has reached it.
+    fn last_block(self, head: BlockNumber) -> Option<BlockNumber> {
         match self {
             Self::UpTo(last) if last <= head => Some(last),
             _ => None,

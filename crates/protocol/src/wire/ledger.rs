@@ -22,13 +22,13 @@ pub enum LedgerMessage {
     Ack(BlockNumber, Signature),
     /// Send me the decisions from this instance on, up to [`Self::DECISIONS`] of them.
     WantDecisions(BlockNumber),
-    /// An instance is decided, and these are the headers that its block ordered.
+    /// An instance is decided, and these are the headers that its block keeps.
     Decided(Box<Decision>, #[serde(deserialize_with = "codec::of_large_items")] Vec<Header>),
     /// Send me the cut with this digest, which was decided in this instance.
     WantCut(BlockNumber, Digest),
     /// A cut that you asked for.
     Cut(BlockNumber, Cut),
-    /// Send me the headers of these tips and of those before them, for this block.
+    /// Send me the headers of these tips and of those before them, which this block takes.
     WantHeaders(BlockNumber, Vec<Tip>),
     /// Headers that you asked for.
     Headers(BlockNumber, #[serde(deserialize_with = "codec::of_large_items")] Vec<Header>),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, DecodeError};
-use tidelog_core::{Ack, Charter, Quota, Thresholds, chunk_size};
+use tidelog_core::{Ack, Charter, Quota, Room, Thresholds, chunk_size};
 
 use super::agreement::{AgreementMessage, ViewMessage};
 use super::dispersal::DispersalMessage;
@@ -51,12 +51,17 @@ impl Channel {
     /// No honest validator sends a larger message on it. Each liar can make a validator hold one
     /// this large, so it is no larger than the cluster needs.
     pub fn largest_message(self, thresholds: Thresholds, quota: Quota) -> usize {
-        const HEADER_BYTES: usize = 192;
+        /// That of a signed batch, with its mark or its entry in the list of parked batches.
+        const HEADER_BYTES: usize = 432;
+        const TIP_BYTES: usize = 128;
         const PROOF_BYTES: usize = 4096;
         match self {
-            // A block with all that every lane may have unordered, twice over, and its tips.
+            // A block that takes all that every lane may have unordered, and twice as much of each
+            // liar's (rule L7). It also releases or lists all that can be parked.
             Self::Control => {
-                16 * PROOF_BYTES + thresholds.n * (2 * quota.unordered_batches() + 4) * HEADER_BYTES
+                let taken = (thresholds.n + thresholds.f) * (quota.unordered_batches() + 1);
+                let headers = taken + Room::MOST_BATCHES;
+                16 * PROOF_BYTES + thresholds.n * TIP_BYTES + headers * HEADER_BYTES
             }
             Self::Chunks => {
                 let handover = largest_handover(thresholds);

@@ -53,7 +53,7 @@ pub(crate) enum Record {
 pub(crate) enum Restoration {
     /// No lost vote was given as of a later block than this. It needs a fence after this block.
     Unfenced(BlockNumber),
-    /// No block after this one orders a batch on a lost vote.
+    /// No block after this one takes a batch on a lost vote.
     UpTo(BlockNumber),
 }
 

@@ -1,9 +1,10 @@
 //! What a peer can make a validator do or keep (rule L7), and what an owner may seal (rules L1, D5).
 
 use tidelog_core::{
-    Account, Ack, BlockNumber, ChainTip, Charter, Digest, Encoding, FullBlock, Generation,
-    Handover, HandoverProof, Header, Height, KeyNumber, Quota, Recoding, Rules, Signature, Slot,
-    Term, Thresholds, ValidatorId, codec,
+    Account, Accounts, Ack, BatchContext, Block, BlockNumber, ChainTip, Charter, Digest, Encoding,
+    FullBlock, Generation, Handover, HandoverProof, Header, HeaderPart, Height, KeyNumber, Parked,
+    PayerPart, Quota, Recoding, Room, Rules, Signature, Slot, Term, Thresholds, Timestamp, Timing,
+    ValidatorId, codec,
 };
 use tidelog_protocol::wire::retrieval::{Form, Holding, Recoded};
 use tidelog_protocol::wire::{DispersalMessage, HandoverMessage, LedgerMessage, Message, Offer};
@@ -100,14 +101,48 @@ fn an_owner_seals_within_its_quota_and_refuses_what_has_waited_too_long() {
     assert_eq!(solo.summary().queued_bytes, 0);
 }
 
+/// One that gives slots to all that can be parked, and takes twice the `unordered` batches of one
+/// lane and all of the others'. All are signed and like `header`, and as many as possible are parked.
+fn largest_block(header: Header, unordered: usize) -> FullBlock {
+    let (account, term) = (Account(511), Term { key: KeyNumber(u16::MAX), counter: u64::MAX });
+    let context = BatchContext { timestamp: Timestamp::LAST, height: u64::MAX, parties: u64::MAX };
+    let part = crate::carrying::signed_at(noon(), u64::MAX, &[]).header.part;
+    let part = PayerPart { account, term, context: Some(context), ..part };
+    let header = Header { part: Some(HeaderPart::Payer(part)), ..header };
+    let taken = (THRESHOLDS.n + THRESHOLDS.f) * (unordered + 1);
+    let entry = Parked {
+        account,
+        height: u64::MAX,
+        tip: header.tip(),
+        length: u32::MAX,
+        block: BlockNumber(u64::MAX),
+    };
+    let heights = Vec::from_iter((0..512).map(|it| (Account(it), u64::MAX)));
+    let parking = codec::encode(&(vec![entry; taken.min(Room::MOST_BATCHES)], heights, false));
+    let row = ChainTip { term, slot: Slot(u64::MAX), chain: Digest::ZERO };
+    let genesis = FullBlock::genesis(THRESHOLDS);
+    FullBlock {
+        block: Block {
+            accounts_root: Some(Digest::ZERO),
+            timing: Some(Timing::default()),
+            ..genesis.block
+        },
+        headers: vec![header; Room::MOST_BATCHES],
+        counted: (0..Room::MOST_BATCHES as u32).map(|it| (it, Digest::ZERO)).collect(),
+        accounts: Accounts::new((0..512).map(|it| (Account(it), row)).collect(), Digest::ZERO),
+        parking: codec::decode(&parking).unwrap(),
+        parked: vec![header; taken],
+        ..genesis
+    }
+}
+
 #[test]
 fn the_largest_honest_messages_fit_their_channels_with_no_more_than_as_much_to_spare() {
     let quota = with_leaders().default_quota;
     let (generation, height) = (Generation(u64::MAX), Height(u64::MAX));
     let header = Header { generation, height, length: u32::MAX, count: u32::MAX, ..opening(1, 1) };
-    let headers = vec![header; THRESHOLDS.n * 2 * (quota.unordered_batches() + 1)];
     let decision = codec::encode(&decision(u64::MAX, &cut_at(&[header; 4])));
-    let block = FullBlock { headers, decision, ..FullBlock::genesis(THRESHOLDS) };
+    let block = FullBlock { decision, ..largest_block(header, quota.unordered_batches()) };
     let chunk = Encoding::of(THRESHOLDS, &vec![7; quota.largest_batch()]).chunk(ValidatorId(0));
     let offer = Offer { signed: signed(header), chunk, as_of: BlockNumber(u64::MAX) };
 

@@ -13,7 +13,7 @@ use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId, Ticket, 
 use crate::harness::*;
 use crate::{any, find};
 
-const KEY: PayerKey = PayerKey { secret: [1; 32] };
+pub const KEY: PayerKey = PayerKey { secret: [1; 32] };
 pub const STREAM: StreamId = StreamId { client: 1, number: 0 };
 
 pub fn rules() -> Rules {
@@ -184,13 +184,19 @@ fn a_restart_ends_the_generation_of_an_unordered_signed_batch_and_never_seals_it
 }
 
 #[test]
-fn a_void_signed_batch_is_dropped_with_those_that_wait_behind_it() {
-    let (mut solo, _, sealed) = carrying(&[b"pay"]);
+fn a_void_signed_batch_is_dropped_and_never_sealed_again_while_the_next_of_its_stream_goes_on() {
+    let (mut solo, void, sealed) = carrying(&[b"pay"]);
     let waiting = hand(&mut solo, STREAM, &signed(1, &[b"pay more"]));
     let answers = solo.order(&[opening(0, 2)]);
-    let dropped = [(sealed, DropReason::Void), (waiting, DropReason::Behind)];
-    assert_eq!(news(&answers), dropped.map(|(batch, why)| CarryNews::Dropped(batch, why)));
-    assert!(solo.restart().offered().iter().chain(&answers.offered()).all(|it| it.part.is_none()));
+    let told = [
+        CarryNews::Dropped(sealed, DropReason::Void),
+        CarryNews::Sealed(waiting),
+        CarryNews::Dispersed(waiting),
+    ];
+    assert_eq!(news(&answers), told);
+    assert!(
+        solo.restart().offered().iter().chain(&answers.offered()).all(|it| it.part != void.part)
+    );
 }
 
 #[test]

@@ -24,6 +24,7 @@ mod leases;
 mod lost_head;
 mod own_lane;
 mod own_slots;
+mod parking;
 mod proposing;
 mod recovery;
 mod relays;

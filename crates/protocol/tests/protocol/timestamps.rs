@@ -145,8 +145,11 @@ fn a_carrier_drops_a_batch_that_is_over_5_s_ahead_and_names_its_own_clock() {
     let mut solo = Solo::with(rules());
     let [far, behind] = [5001, 0]
         .map(|ahead| hand(&mut solo, STREAM, &signed_at(noon().plus(ms(ahead)), ahead, &[b"pay"])));
-    let dropped = [(far, DropReason::Ahead(noon())), (behind, DropReason::Behind)];
-    assert_eq!(news(&solo.wait(MOMENT)), dropped.map(|(it, why)| CarryNews::Dropped(it, why)));
+    let dropped = CarryNews::Dropped(far, DropReason::Ahead(noon()));
+    assert_eq!(
+        news(&solo.wait(MOMENT)),
+        [dropped, CarryNews::Sealed(behind), CarryNews::Dispersed(behind)]
+    );
     hand(&mut solo, STREAM, &signed_at(noon().plus(ms(5000)), 0, &[b"pay"]));
     assert_eq!(news(&solo.wait(MOMENT)), []);
 }

@@ -161,6 +161,14 @@ impl<'a> Nemesis<'a> {
 
     pub fn count(&mut self, fault: &'static str) {
         *self.struck.entry(fault).or_default() += 1;
+        let while_parked = match fault {
+            _ if self.cluster.parked().is_empty() => return,
+            "wipe" | "replace-disk" => "wipe-while-parked",
+            "power-cut" | "blackout" => "power-cut-while-parked",
+            "flip-bits" | "roll-back" => "damage-while-parked",
+            _ => return,
+        };
+        *self.struck.entry(while_parked).or_default() += 1;
     }
 
     /// An honest validator, and whether its disk may be harmed. It may if anybody's may.

@@ -9,6 +9,7 @@ mod handovers;
 mod impersonation;
 mod mirrors;
 mod paying;
+mod scattering;
 mod settling;
 mod time;
 mod upgrade;
@@ -23,6 +24,7 @@ use tidelog_node::reading::LogStores;
 use tidelog_protocol::{Input, Summary, retrieval};
 
 pub use self::damage::Cut;
+pub use self::scattering::Scatterer;
 pub use self::upgrade::EarlierRelease;
 use crate::world::{Host, World};
 use crate::{Outcome, Request, Shape};
@@ -32,6 +34,8 @@ pub struct Cluster {
     pub(crate) world: World,
     /// What operators do from time to time while a story waits.
     pub(crate) operators: Option<fn(&mut Self)>,
+    /// Those of a random history.
+    pub(crate) scatterers: Vec<Scatterer>,
 }
 
 impl Cluster {
@@ -49,7 +53,7 @@ impl Cluster {
 
     /// A cluster whose validators have only just started.
     pub fn starting(shape: Shape) -> Self {
-        Self { world: World::new(shape), operators: None }
+        Self { world: World::new(shape), operators: None, scatterers: Vec::new() }
     }
 
     /// Hands a validator a transaction, which must be new to it.

@@ -28,8 +28,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use tidelog_core::{
-    Aggregate, Ballot, BlockNumber, Coin, Digest, FullBlock, Header, Height, Rules, Signer, Slot,
-    Statement, Thresholds, Timestamp, Tip, ValidatorId, ValidatorSet, View,
+    Aggregate, Ballot, BlockNumber, Coin, Digest, FullBlock, Header, Height, Parked, Rules, Signer,
+    Slot, Statement, Thresholds, Timestamp, Tip, ValidatorId, ValidatorSet, View,
 };
 use tidelog_protocol::wire::{
     AgreementMessage, DispersalMessage, LedgerMessage, Message, RecoveryMessage, ViewMessage,
@@ -62,6 +62,8 @@ pub(crate) struct Truth {
     log: BTreeMap<Slot, Header>,
     /// The newest block of any honest validator, and each lane's tip in it.
     newest: (BlockNumber, Vec<Tip>),
+    /// What that block lists as parked.
+    parked: Vec<Parked>,
 }
 
 #[derive(Default)]
@@ -95,6 +97,7 @@ impl Truth {
             voted_ticks: HashSet::new(),
             slots: HashMap::new(),
             log: BTreeMap::new(),
+            parked: Vec::new(),
             newest: (BlockNumber(0), thresholds.validators().map(Tip::none).collect()),
         }
     }
@@ -107,6 +110,15 @@ impl Truth {
     /// The header that is ordered at `slot`, if one is known to be.
     pub fn header_at(&self, slot: Slot) -> Option<&Header> {
         self.log.get(&slot)
+    }
+
+    pub fn parked(&self) -> &[Parked] {
+        &self.parked
+    }
+
+    /// Whether the batch at `tip` has been taken from its lane, and waits for its slot.
+    pub fn is_parked(&self, tip: &Tip) -> bool {
+        self.parked.iter().any(|it| it.tip == *tip)
     }
 
     /// Whether a later block can still order the batch at `tip`.
@@ -337,11 +349,15 @@ impl Truth {
         }
         self.check_recent(&full.block, clocks);
         self.newest = (full.block.number, full.tips.clone());
-        for (slot, header) in full.slots() {
+        let earlier = std::mem::replace(&mut self.parked, full.parking.list().to_vec());
+        for header in full.kept_headers() {
+            let (number, tip) = (full.block.number, header.tip());
             let is_held = *header == self.epochs.opening(header)
-                || self.signed.answerable_for(&header.tip()).len()
-                    >= self.thresholds(full.block.number).q;
-            assert!(is_held, "slot {slot} has a batch that too few hold: {header:?}");
+                || earlier.iter().any(|it| it.tip == tip)
+                || self.signed.answerable_for(&tip).len() >= self.thresholds(number).q;
+            assert!(is_held, "block {number} takes a batch that too few hold: {header:?}");
+        }
+        for (slot, header) in full.slots() {
             self.slots.insert(header.digest(), slot);
             self.log.insert(slot, *header);
         }

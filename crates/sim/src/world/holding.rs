@@ -16,6 +16,8 @@ pub(crate) struct Holding {
     chunks: Vec<Header>,
     /// The ordered batches that it voted for and then got whole, or whose chunks a harm may have hit.
     in_doubt: Vec<(Slot, Header)>,
+    /// The batches that it voted for and that were parked when a harm may have hit their chunks.
+    parked_in_doubt: Vec<Header>,
     /// It was damaged while it ran, so what it writes now may be lost as well.
     pub writes_to_damaged_files: bool,
     /// The prefix that it has signed for an earlier program's release, and whose verdicts it must keep.
@@ -43,7 +45,8 @@ impl World {
 
     /// Any of a host's chunks may be gone. For those that are not ordered, it can withdraw its votes.
     pub fn doubt_holding(&mut self, host: HostId) {
-        let Holding { chunks, in_doubt, .. } = &mut self.hosts[host].holding;
+        let Holding { chunks, in_doubt, parked_in_doubt, .. } = &mut self.hosts[host].holding;
+        parked_in_doubt.extend(chunks.iter().filter(|it| self.truth.is_parked(&it.tip())));
         let ordered = chunks.drain(..).filter_map(|it| Some((self.truth.slot_of(&it)?, it)));
         in_doubt.extend(ordered);
     }
@@ -58,7 +61,7 @@ impl World {
             let is_whole = |slot| matches!(store.log().judged(slot), Ok(Some(Judged::Clean)));
             let is_owed = match slot {
                 Some(slot) => slot >= released && !is_whole(slot),
-                None => truth.is_unordered(&header.tip()),
+                None => truth.is_unordered(&header.tip()) || truth.is_parked(&header.tip()),
             };
             assert!(
                 !is_owed || !matches!(store.chunk(header, slot.unwrap_or_default()), Ok(None)),
@@ -69,6 +72,25 @@ impl World {
             in_doubt.extend(slot.map(|slot| (slot, *header)));
             is_owed
         });
+    }
+
+    /// A host that says that it is restored must have its share of each batch that was parked when its disk
+    /// was harmed, whether that batch has a slot by now or not (rule K6).
+    pub fn check_parked_shares(&mut self, host: HostId) {
+        let host = &self.hosts[host];
+        let Some(process) = host.process.as_ref().filter(|_| host.is_restored()) else { return };
+        for header in &host.holding.parked_in_doubt {
+            let is_missing = match self.truth.slot_of(header) {
+                Some(slot) => lacks(&process.store, slot, header),
+                None => matches!(process.store.chunk(header, Slot(0)), Ok(None)),
+            };
+            assert!(
+                !is_missing || !host.is_restored(),
+                "validator {} says that it is restored, and has nothing for {header:?}",
+                host.id
+            );
+            self.audit.chains.note("restored-after-parking");
+        }
     }
 
     /// A host takes the first `slots` for released, so that q validators must keep their verdicts from now on.

@@ -156,6 +156,16 @@ impl World {
                 if let Event::Carried(_, CarryNews::Sealed(batch)) = event {
                     self.audit.chains.on_sealed(id, *batch, step.epoch);
                 }
+                if let Event::Block(full) = event
+                    && full.block.number > self.truth.reached(id).next()
+                    && full
+                        .parking
+                        .list()
+                        .iter()
+                        .any(|it| it.block > self.truth.reached(id) && it.block < full.block.number)
+                {
+                    self.audit.chains.note("fast-forward-while-parked");
+                }
                 self.truth.on_event(id, event, &self.audit.clocks);
                 self.audit.on_event(&self.truth.epochs, id, event);
             }

@@ -38,6 +38,8 @@ pub(super) struct Call {
     orderer: u32,
     /// The batches that have come, if it is a stream.
     headers: Option<BTreeMap<Digest, PayerHeader>>,
+    /// Those that the orderer has called parked, and not yet ordered.
+    parked: Vec<Digest>,
     owed: Vec<(Slot, Owed)>,
 }
 
@@ -70,6 +72,24 @@ impl World {
             self.now + delay + LATENCY,
             Happening::AtPort(client, Box::new(AtPort::Act(action))),
         );
+    }
+
+    pub fn has_call(&self, client: u64, call: CallId) -> bool {
+        self.calls.contains_key(&StreamId { client, number: call.0 })
+    }
+
+    /// Whether an honest validator has called a batch parked that no longer is, and has not named its slot.
+    pub fn owes_answer_for_released(&self) -> bool {
+        let is_parked = |PayerHeader { part, .. }: &PayerHeader| {
+            let place = part.context.map(|it| (part.account, it.height));
+            self.truth.parked().iter().any(|it| Some((it.account, it.height)) == place)
+        };
+        let mut honest =
+            self.calls.values().filter(|it| self.hosts[it.host].misbehaviour.is_none());
+        honest.any(|call| {
+            let header = |digest| call.headers.as_ref()?.get(digest);
+            !call.parked.iter().filter_map(header).all(is_parked)
+        })
     }
 
     pub(super) fn hang_up_all(&mut self, client: u64) {
@@ -107,7 +127,8 @@ impl World {
         headers: Option<BTreeMap<Digest, PayerHeader>>,
     ) {
         let orderer = self.hosts[host].orderers;
-        self.calls.insert(id, Call { host, orderer, headers, owed: Vec::new() });
+        self.calls
+            .insert(id, Call { host, orderer, headers, parked: Vec::new(), owed: Vec::new() });
         self.tend(id);
     }
 
@@ -271,11 +292,16 @@ impl World {
                     self.tell_stream(id, CarryEvent::Dropped(batch, why))
                 }
                 CarryNews::Certified(batch) => self.tell_stream(id, CarryEvent::Certified(batch)),
+                CarryNews::Parked(batch) => {
+                    self.calls.entry(id).and_modify(|it| it.parked.push(batch));
+                    self.tell_stream(id, CarryEvent::Parked(batch))
+                }
                 CarryNews::Sealed(_) => {}
                 CarryNews::Ordered(batch, slot) => {
-                    self.calls
-                        .entry(id)
-                        .and_modify(|it| it.owed.push((slot, Owed::Carried(batch))));
+                    self.calls.entry(id).and_modify(|it| {
+                        it.parked.iter().position(|it| *it == batch).map(|at| it.parked.remove(at));
+                        it.owed.push((slot, Owed::Carried(batch)));
+                    });
                 }
             },
             _ => {}

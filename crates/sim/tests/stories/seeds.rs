@@ -222,6 +222,24 @@ fn histories_in_which_leases_end_keep_every_promise() {
 }
 
 #[test]
+fn histories_in_which_batches_are_parked_keep_every_promise() {
+    let tally = tidelog_sim::play_all_parking(0..200);
+    assert_passed(&tally);
+    let faults = ["wipe", "power-cut", "damage", "fence", "fast-forward"]
+        .map(|it| format!("{it}-while-parked"));
+    let ends = [
+        "released-batch",
+        "evicted-batch",
+        "evicted-by-age",
+        "evicted-by-charter",
+        "restored-after-parking",
+    ];
+    for what in faults.iter().map(String::as_str).chain(ends) {
+        assert!(tally.troubles.get(what) > Some(&10), "{what} is rare");
+    }
+}
+
+#[test]
 fn a_gateway_does_not_leave_a_slow_chain_to_an_idle_copy_for_minutes() {
     tidelog_sim::play_mirrors(902_100_285);
 }

@@ -5,7 +5,7 @@
 //! | void | deleted |
 //! | clean and in the whole log | deleted: encoding the batch gives it back |
 //! | ordered, and unclean or not yet retrieved | spilled to the archive |
-//! | not known to be ordered | copied to the newest segment; lane quotas bound these |
+//! | parked, or not known to be ordered | copied to the newest segment; lanes' quotas and accounts' rooms bound these |
 
 use std::collections::BTreeMap;
 

@@ -45,8 +45,6 @@ impl Intake<'_> {
         let verifier = self.services.epochs.verifier();
         let counting = Counting::of(&*verifier);
         let places = Arc::new(Semaphore::new(StreamId::MOST_WAITING));
-        // What follows a batch that had not counted has hardly counted either, and is not looked for.
-        let mut uncounted_end = None;
         while let Some(first) = next(&mut requests).await? {
             let header = first.header.ok_or(Malformed("header on a batch's first piece"))?;
             let header = PayerHeader::try_from(header)?;
@@ -68,18 +66,7 @@ impl Intake<'_> {
                 memory,
                 _place,
             })));
-            let may_have_counted = uncounted_end != Some(header.part.previous);
-            if self
-                .hand_on(
-                    SignedBatch { header, bytes },
-                    verifier.thresholds(),
-                    digest,
-                    may_have_counted,
-                )
-                .await?
-            {
-                uncounted_end = Some(header.chain_after(&counting, &header.part.previous));
-            }
+            self.hand_on(SignedBatch { header, bytes }, verifier.thresholds(), digest).await?;
         }
         Ok(())
     }
@@ -109,14 +96,13 @@ impl Intake<'_> {
         }
     }
 
-    /// Gives the orderer `batch`, unless it can be answered from here. Says whether it did.
+    /// Gives the orderer `batch`, unless it can be answered from here.
     async fn hand_on(
         &self,
         batch: SignedBatch,
         code: Thresholds,
         digest: Digest,
-        may_have_counted: bool,
-    ) -> Result<bool, Rejection> {
+    ) -> Result<(), Rejection> {
         let services = self.services.clone();
         let verifier = services.epochs.verifier();
         if verifier.thresholds() != code {
@@ -128,18 +114,16 @@ impl Intake<'_> {
                 tracing::debug!("dropped a signed batch: {why}");
                 CarryNews::Dropped(digest, DropReason::Invalid)
             })?;
-            match may_have_counted.then(|| find_counted(store, &*verifier, &batch.header, digest)) {
-                Some(Some(slot)) => Err(CarryNews::Ordered(digest, slot)),
-                _ => Ok(Box::new(checked)),
+            match find_counted(store, &*verifier, &batch.header, digest) {
+                Some(slot) => Err(CarryNews::Ordered(digest, slot)),
+                None => Ok(Box::new(checked)),
             }
         };
         match off_runtime(judge).await? {
-            Ok(checked) => {
-                self.services.streams.tell(Input::Carry(self.stream, checked)).await.map(|()| true)
-            }
+            Ok(checked) => self.services.streams.tell(Input::Carry(self.stream, checked)).await,
             Err(answer) => {
                 self.notify(Notice::News(answer));
-                Ok(false)
+                Ok(())
             }
         }
     }

@@ -134,9 +134,12 @@ impl Session<'_> {
                 }
             }
             Notice::News(CarryNews::Dispersed(digest)) => {
-                let mut same = self.unanswered.iter_mut().filter(|it| it.digest == digest);
-                drop(same.find_map(|batch| batch.memory.take()));
+                self.free_memory(digest);
                 self.send(CarryEvent::Dispersed(digest)).await;
+            }
+            Notice::News(CarryNews::Parked(digest)) => {
+                self.free_memory(digest);
+                self.send(CarryEvent::Parked(digest)).await;
             }
             Notice::News(CarryNews::Dropped(digest, why)) => {
                 self.take(digest);
@@ -145,6 +148,11 @@ impl Session<'_> {
             Notice::News(CarryNews::Ordered(digest, slot)) => self.prove(digest, slot, None),
             Notice::Proving(digest, slot, proof) => self.prove(digest, slot, Some(proof)),
         }
+    }
+
+    fn free_memory(&mut self, digest: Digest) {
+        let mut same = self.unanswered.iter_mut().filter(|it| it.digest == digest);
+        drop(same.find_map(|batch| batch.memory.take()));
     }
 
     fn end_stage(&mut self, digest: Digest, end: fn(&mut Timing) -> &mut Option<Instant>) {

@@ -23,4 +23,5 @@ kinds! {
     histories_with_mirrors_and_handovers_keep_every_promise: tidelog_sim::play_all_mirrors_and_handovers;
     histories_with_time_keep_every_promise: tidelog_sim::play_all_time;
     histories_with_leases_keep_every_promise: tidelog_sim::play_all_leases;
+    histories_with_parking_keep_every_promise: tidelog_sim::play_all_parking;
 }
