@@ -233,8 +233,13 @@ impl FullBlock {
         let fences = self.fences.after(number, &self.tips, &tips);
         let (mut parking, mut accounts) = (self.parking.clone(), self.accounts.clone());
         let follows_checked = self.block.timing.is_some_and(|it| it.checked);
-        let next =
-            NextBlock { number, first_slot, is_checked: timestamp.is_some(), follows_checked };
+        let next = NextBlock {
+            number,
+            first_slot,
+            is_checked: timestamp.is_some(),
+            follows_checked,
+            beat: self.block.beat(),
+        };
         let Arrangement { headers, counted, parked } =
             parking.take(counting, &mut accounts, next, taken, find)?;
         let protocol = counting.protocol;

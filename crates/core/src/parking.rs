@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Account, Accounts, BatchId, BlockNumber, Counting, Digest, Hasher, Header, PayerHeader, Slot,
-    Thresholds, Tip, ValidatorId, codec,
+    Account, Accounts, BatchId, Beat, BlockNumber, Counting, Digest, Hasher, Header, PayerHeader,
+    Slot, Thresholds, Tip, ValidatorId, codec,
 };
 
 /// How much may be parked. These limits are part of the protocol, since quotas are not agreed.
@@ -73,6 +73,15 @@ pub struct Parked {
     pub length: u32,
     /// The block that has taken it, and that holds its header.
     pub block: BlockNumber,
+    /// The beat of that block's parent.
+    pub beat: Beat,
+}
+
+impl Parked {
+    fn has_expired(&self, block: &NextBlock) -> bool {
+        self.block.plus(Parking::BLOCKS) <= block.number
+            || self.beat.plus(Parking::BEATS) <= block.beat
+    }
 }
 
 /// What rule X21 needs to know of a new block.
@@ -86,6 +95,8 @@ pub struct NextBlock {
     pub is_checked: bool,
     /// Whether its parent's has one.
     pub follows_checked: bool,
+    /// Its parent's beat (rule T5).
+    pub beat: Beat,
 }
 
 /// What a block has done with its headers.
@@ -115,6 +126,9 @@ pub struct Parking {
 impl Parking {
     /// A batch gets its slot at most this many blocks after the one that has parked it.
     pub const BLOCKS: u64 = 128;
+    /// Where blocks are slow, it gets one after this many beats, which take at least 10 s. A validator
+    /// that has lost chunks waits for that (rule K6).
+    pub const BEATS: u64 = 2;
 
     /// Every parked batch, by rising account and height.
     pub fn list(&self) -> &[Parked] {
@@ -162,7 +176,7 @@ impl Parking {
         for header in taken {
             arranger.take(header)?;
         }
-        arranger.evict(|it| is_closed || it.block.plus(Self::BLOCKS) <= block.number)?;
+        arranger.evict(|it| is_closed || it.has_expired(&block))?;
         let mut result = arranger.result;
         result.parked.sort_by_key(|it| {
             it.payer().map(|it| (it.part.account, it.part.context.map(|it| it.height)))
@@ -176,10 +190,11 @@ impl Parking {
             return hasher;
         }
         let add_batch =
-            |hasher: Hasher, Parked { account, height, tip, length, block }: &Parked| {
+            |hasher: Hasher, Parked { account, height, tip, length, block, beat }: &Parked| {
                 tip.hash_into(hasher.number(account.0).number(*height))
                     .number(*length)
                     .number(block.0)
+                    .number(beat.0)
             };
         let hasher = self.list.iter().fold(hasher.number(self.list.len() as u64), add_batch);
         let add_height = |hasher: Hasher, (account, height): (&Account, &u64)| {
@@ -270,8 +285,8 @@ impl Arranger<'_> {
             && payer.is_current(self.counting)
             && payer.is_signed(self.counting);
         if may_wait {
-            let (tip, block) = (header.tip(), self.block.number);
-            self.parking.list.insert(place, Parked { account, height, tip, length, block });
+            let (tip, block, beat) = (header.tip(), self.block.number, self.block.beat);
+            self.parking.list.insert(place, Parked { account, height, tip, length, block, beat });
             self.result.parked.push(*header);
         }
         may_wait

@@ -2,19 +2,20 @@
 //!
 //! | promise | is broken if |
 //! | --- | --- |
-//! | one slot | a parked batch leaves the list without a slot, has one and stays, or waits over 128 blocks or beyond its epoch |
+//! | one slot | a parked batch leaves the list without a slot, has one and stays, or waits too long |
 //! | room | an account has more parked than its room |
 //! | in time | a batch that an unchecked block has left parked counts in a checked one |
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidelog_core::{Counting, FullBlock, Header, Parked, Parking, Room, Tip};
+use tidelog_core::{Beat, Counting, FullBlock, Header, Parked, Parking, Room, Tip};
 
 /// The list of the last block.
 #[derive(Default)]
 pub(crate) struct ParkedBatches {
     list: BTreeMap<Tip, Parked>,
     is_checked: bool,
+    beat: Beat,
 }
 
 impl ParkedBatches {
@@ -36,7 +37,8 @@ impl ParkedBatches {
             seen.push(match counts {
                 true => "released-batch",
                 false if has_charter => "evicted-by-charter",
-                false if parked.block.plus(Parking::BLOCKS) == number => "evicted-by-age",
+                false if parked.block.plus(Parking::BLOCKS) == number => "evicted-by-blocks",
+                false if parked.beat.plus(Parking::BEATS) <= self.beat => "evicted-by-beats",
                 false => "evicted-batch",
             });
         }
@@ -44,7 +46,9 @@ impl ParkedBatches {
             BTreeSet::from_iter(list.iter().filter(|it| it.block < number).map(|it| &it.tip));
         assert!(self.list.keys().eq(earlier), "one slot: {:?} is not in {full:?}", self.list);
         for batch in list {
-            assert!(number < batch.block.plus(Parking::BLOCKS), "one slot: {batch:?} at {number}");
+            let is_young = number < batch.block.plus(Parking::BLOCKS)
+                && self.beat < batch.beat.plus(Parking::BEATS);
+            assert!(is_young, "one slot: {batch:?} at {number}");
             assert_eq!(full.slot_of(batch.tip.lane, batch.tip.id()), None, "one slot: {batch:?}");
         }
         for own in list.chunk_by(|a, b| a.account == b.account) {
@@ -53,7 +57,11 @@ impl ParkedBatches {
         if !list.is_empty() && full.fences.newest() == number {
             seen.push("fence-while-parked");
         }
-        *self = Self { list: list.iter().map(|it| (it.tip, *it)).collect(), is_checked };
+        *self = Self {
+            list: list.iter().map(|it| (it.tip, *it)).collect(),
+            is_checked,
+            beat: full.block.beat(),
+        };
         seen
     }
 }

@@ -28,7 +28,13 @@ impl Log {
             cluster: SignedLog::empty(Protocol::CURRENT),
             parking: Parking::default(),
             accounts: Accounts::default(),
-            next: NextBlock { number, first_slot, is_checked: true, follows_checked: true },
+            next: NextBlock {
+                number,
+                first_slot,
+                is_checked: true,
+                follows_checked: true,
+                beat: Beat(0),
+            },
             lane: Header::opening(ValidatorId(2), Generation(1)).tip(),
             kept: BTreeMap::new(),
         }
@@ -167,6 +173,16 @@ fn a_batch_that_has_waited_too_long_gets_a_stale_slot_and_counts_when_it_is_carr
     (1..Parking::BLOCKS).for_each(|_| assert_eq!(log.order(&[]), []));
     assert_eq!(log.order(&[]), [(2, false)]);
     assert_eq!(log.order(&[chain[2], chain[1]]), [(1, true), (2, true)]);
+}
+
+#[test]
+fn where_blocks_are_slow_a_batch_waits_for_only_two_beats() {
+    let (mut log, chain) = Log::with_chain(2);
+    log.order(&[chain[2]]);
+    log.next.beat = Beat(1);
+    assert_eq!(log.order(&[]), []);
+    log.next.beat = Beat(2);
+    assert_eq!(log.order(&[]), [(2, false)]);
 }
 
 #[test]

@@ -116,6 +116,7 @@ fn largest_block(header: Header, unordered: usize) -> FullBlock {
         tip: header.tip(),
         length: u32::MAX,
         block: BlockNumber(u64::MAX),
+        beat: tidelog_core::Beat(u64::MAX),
     };
     let heights = Vec::from_iter((0..512).map(|it| (Account(it), u64::MAX)));
     let parking = codec::encode(&(vec![entry; taken.min(Room::MOST_BATCHES)], heights, false));

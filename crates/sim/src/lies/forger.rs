@@ -252,7 +252,7 @@ pub(super) fn made_up_block(real: &FullBlock) -> FullBlock {
         _ => headers.push(made_up_header(tips[0])),
     }
     let before = Block { number: number.minus(1), first_slot, slot_count: 0, ..real.block };
-    let before = FullBlock { block: before, ..real.clone() };
+    let before = FullBlock { block: before, parking: Default::default(), ..real.clone() };
     let mut made_up =
         before.child(&Counting::NO_PAYERS, cut, None, headers, tips, real.decision.clone());
     made_up.block.parent = parent;

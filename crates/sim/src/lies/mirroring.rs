@@ -56,8 +56,9 @@ impl LyingFeed {
         let mut acks = Vec::new();
         if let Some(full) = newest.filter(|_| self.misbehaviour.tells(&Lie::Equivocate)) {
             let (headers, tips) = (full.headers.clone(), full.tips.clone());
+            let parent = FullBlock { parking: Default::default(), ..full.clone() };
             let rival =
-                full.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Bytes::new());
+                parent.child(&Counting::NO_PAYERS, Digest::ZERO, None, headers, tips, Bytes::new());
             let block = self.rival.insert(rival).block;
             acks.push(FeedAnswer::Ack(
                 block.number,

@@ -230,7 +230,8 @@ fn histories_in_which_batches_are_parked_keep_every_promise() {
     let ends = [
         "released-batch",
         "evicted-batch",
-        "evicted-by-age",
+        "evicted-by-blocks",
+        "evicted-by-beats",
         "evicted-by-charter",
         "restored-after-parking",
     ];
