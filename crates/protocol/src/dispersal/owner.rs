@@ -401,6 +401,13 @@ impl Owner {
         }
     }
 
+    /// Leaves a generation in which a batch with bytes is unordered, so that empty ones can pass it.
+    pub fn leave_if_it_has_bytes(&mut self, cx: &mut Context) {
+        if self.chain().any(|header| header.length > 0) {
+            self.leave_generation(cx, self.generation);
+        }
+    }
+
     /// Drops the void batches of payers and leavers. Sealing one again could block the lane, since it
     /// cannot be split.
     pub fn drop_void_carried(&mut self, cx: &mut Context) {
@@ -613,7 +620,7 @@ impl Owner {
     /// the lane, since all that waits would then be late by as many turns.
     pub fn seal_for_handover(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Launch> {
         if let Some(hash) = self.unsealed_charter() {
-            return self.seal_part(cx, head, HeaderPart::Charter(hash)).map(Launch::Sealed);
+            return self.seal_part(cx, head, Some(HeaderPart::Charter(hash))).map(Launch::Sealed);
         }
         match self.first_void().is_some_and(|it| !it.generation.is_of(cx.epoch())) {
             true => self.seal_own(cx, head, 0),
@@ -631,19 +638,24 @@ impl Owner {
     /// Seals a tick that names `beat`, if the quota allows it (rule T5).
     pub fn seal_tick(&mut self, cx: &mut Context, head: &FullBlock, beat: Beat) -> Option<Header> {
         let timestamp = optional_timestamp(cx).unwrap_or(Timestamp::NONE);
-        self.seal_part(cx, head, HeaderPart::Tick { beat, timestamp })
+        self.seal_part(cx, head, Some(HeaderPart::Tick { beat, timestamp }))
     }
 
-    /// Seals an empty batch for the sake of its `part`, if the quota allows it.
+    /// Seals an empty batch only to bring about a block, unless another batch will.
+    pub fn seal_filler(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Header> {
+        (!self.has_unordered()).then(|| self.seal_part(cx, head, None))?
+    }
+
+    /// Seals an empty batch with this `part`, if the quota allows it.
     fn seal_part(
         &mut self,
         cx: &mut Context,
         head: &FullBlock,
-        part: HeaderPart,
+        part: Option<HeaderPart>,
     ) -> Option<Header> {
         let ((parent, _), nonce) = (self.room(cx)?, Digest(cx.env.rng.random()));
         let empty = Header::after(&parent, &Batch::default(), Commitment::EMPTY, nonce);
-        let header = Header { part: Some(part), ..empty };
+        let header = Header { part, ..empty };
         self.seal_empty(cx, head, header);
         Some(header)
     }

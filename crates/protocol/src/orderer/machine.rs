@@ -11,6 +11,7 @@ use tidelog_core::{
 };
 
 use super::catch_up::{ask_for_lost_head, catch_up};
+use super::clog::Clog;
 use super::own_lane::OwnLane;
 use super::views::Views;
 use crate::agreement::Agreement;
@@ -79,6 +80,7 @@ pub struct Orderer {
     resend_certificates: Backoff,
     /// When it last applied a block or had nothing to order.
     unstalled_at: Duration,
+    clog: Clog,
 }
 
 impl Orderer {
@@ -132,6 +134,7 @@ impl Orderer {
             resend_ack: Backoff::new(now, RESEND_AFTER),
             resend_certificates: Backoff::new(now, RESEND_AFTER),
             unstalled_at: now,
+            clog: Clog::default(),
             cx,
         };
         orderer.look_at_clock();
@@ -342,10 +345,12 @@ impl Orderer {
             let stays = self.keeps_seat() && self.ending.last_block().is_none();
             self.own_lane().tick(knows_the_order && stays);
             let is_restoring = restoration.settled_block(self.ledger.head()).is_none();
-            // Parked chunks cannot be evicted, and the batches that would release them need room.
-            let is_clogged = !self.ledger.head().parking.list().is_empty()
-                && !self.ledger.storage().has_room_for_chunks();
-            self.own_lane().drive(is_restoring || is_ending || is_clogged);
+            let Self { cx, clog, ledger, .. } = self;
+            let has_room = || ledger.storage().has_room_for_chunks();
+            match clog.is_clearing(&mut cx.env, ledger.head(), self.unstalled_at, has_room) {
+                true => self.own_lane().drive_without_chunks(),
+                false => self.own_lane().drive(is_restoring || is_ending),
+            }
         }
         if knows_the_order {
             self.lanes.drive(&mut self.cx, || self.ledger.storage().has_room_for_chunks());

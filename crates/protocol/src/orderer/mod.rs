@@ -2,6 +2,7 @@
 //! tells the policy what has happened, asks it what to do, and has the rules do that.
 
 mod catch_up;
+mod clog;
 mod handover;
 mod machine;
 mod own_lane;

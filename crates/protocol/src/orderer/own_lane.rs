@@ -62,6 +62,20 @@ impl OwnLane<'_> {
     /// Seals and disperses what is due, and refuses what has waited too long. If `blocks_wanted`,
     /// it seals batches even if they are empty.
     pub fn drive(&mut self, blocks_wanted: bool) {
+        self.drive_by(|lane| lane.launch(blocks_wanted));
+    }
+
+    /// The same while chunk stores are [clogged](super::clog). It seals one empty batch after another.
+    pub fn drive_without_chunks(&mut self) {
+        self.owner.leave_if_it_has_bytes(self.cx);
+        self.drive_by(|Self { cx, policy, owner, ledger, .. }| {
+            let head = ledger.head();
+            let header = owner.resume(cx, head, true).or_else(|| owner.seal_filler(cx, head));
+            header.inspect(|it| policy.on_launched(&mut cx.env, &owner.disperser, it)).is_some()
+        });
+    }
+
+    fn drive_by(&mut self, launch: impl Fn(&mut Self) -> bool) {
         self.search_skipped_blocks();
         self.search_for_released();
         self.ask_for_slots();
@@ -70,9 +84,7 @@ impl OwnLane<'_> {
         self.owner.carried.drop_far_ahead(self.cx);
         self.owner.leave_if_far_ahead(self.cx);
         self.send_offers();
-        while self.policy.has_room(&self.cx.env, &self.owner.disperser)
-            && self.launch(blocks_wanted)
-        {
+        while self.policy.has_room(&self.cx.env, &self.owner.disperser) && launch(self) {
             self.send_offers();
         }
         self.shed();

@@ -75,8 +75,12 @@ fn a_payer_that_fills_small_chunk_stores_with_parked_batches_only_delays_the_oth
     while has_room(&cluster) {
         park_next(&mut cluster, &mut payer);
     }
-    let (clogged_at, transaction) = (cluster.newest_block(), cluster.submit_any(0, BATCH_BYTES));
-    cluster.run_until("the transaction", |it| it.is_saved(transaction));
+    let clogged_at = cluster.newest_block();
+    // No lane is left that could tick.
+    let transactions = [0, 1, 2, 3].map(|at| cluster.submit_any(at, BATCH_BYTES));
+    cluster.run_until("the transactions", |it| {
+        transactions.iter().all(|request| it.is_saved(*request))
+    });
     assert!(cluster.newest_block() <= clogged_at.plus(2 * Parking::BLOCKS));
     cluster.run_until_quiet().read_everything();
 }
