@@ -59,8 +59,9 @@ impl Cluster {
             0 => row.is_none_or(|row| row.term < it.header.part.term),
             _ => row.is_some_and(|row| row.chain == it.header.part.previous),
         };
-        let next =
-            payer.uncounted.iter().position(|it| is_next(it) && it.header.is_signed(&counting));
+        let next = payer.uncounted.iter().position(|it| {
+            is_next(it) && it.header.is_current(&counting) && it.header.is_signed(&counting)
+        });
         payer.uncounted.drain(..next.unwrap_or(payer.uncounted.len()));
         payer.uncounted.len()
     }
