@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
-use tidelog_core::DropReason;
+use tidelog_core::{Counting, Digest, DropReason};
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId};
 
 use super::Misbehaviour;
@@ -27,22 +27,37 @@ pub(super) struct Miscarry {
     misbehaviour: Misbehaviour,
     /// What it will order behind its payer's back, and when.
     kept: Vec<(Duration, Box<CheckedBatch>)>,
-    /// What it will order after the next batch, which is then truly stale.
-    overtaken: Option<Input>,
+    /// The stream whose next batch is to overtake one that it keeps.
+    overtaken: Option<StreamId>,
+    /// That batch. It is ordered twice, so that one copy is parked and the other is truly stale.
+    doubled: Option<(StreamId, Digest)>,
 }
 
 impl Miscarry {
     pub fn new(misbehaviour: Misbehaviour) -> Self {
-        Self { misbehaviour, kept: Vec::new(), overtaken: None }
+        Self { misbehaviour, kept: Vec::new(), overtaken: None, doubled: None }
+    }
+
+    fn answer_with_stale_copy(&mut self, cx: &mut Context) -> Option<()> {
+        let ((stream, digest), full) = (self.doubled?, cx.block.clone()?);
+        let counting = Counting::of(&*cx.setup.verifier);
+        let mut stale = full.slots().filter(|(slot, _)| full.mark(*slot).is_none());
+        let (slot, _) =
+            stale.find(|(_, it)| it.payer().is_some_and(|it| it.digest(&counting) == digest))?;
+        cx.events.push(Event::Carried(stream, CarryNews::Ordered(digest, slot)));
+        cx.extra_inputs.push(Input::Prove { slot, block: full.block.number });
+        self.doubled = None;
+        Some(())
     }
 }
 
 impl Strategy for Miscarry {
     fn hear(&mut self, cx: &mut Context, input: Input) -> Option<Input> {
         let Input::Carry(stream, batch) = &input else { return Some(input) };
-        if let Some(earlier) = self.overtaken.take() {
-            cx.extra_inputs.push(earlier);
-            return Some(input);
+        if self.overtaken.take() == Some(*stream) {
+            self.doubled = Some((*stream, batch.digest()));
+            cx.extra_inputs.extend([(); 2].map(|()| Input::Carry(OWN, batch.clone())));
+            return None;
         }
         let Some(trick) = self.misbehaviour.trick(TRICKS, &mut cx.rng) else { return Some(input) };
         if self.kept.len() < MOST_KEPT {
@@ -55,7 +70,7 @@ impl Strategy for Miscarry {
             "batch called invalid" => DropReason::Invalid,
             "replayed batch" => return Some(input),
             _ => {
-                self.overtaken = (trick == "reordered batch").then_some(input);
+                self.overtaken = (trick == "reordered batch").then_some(*stream);
                 return None;
             }
         };
@@ -64,6 +79,7 @@ impl Strategy for Miscarry {
     }
 
     fn act(&mut self, cx: &mut Context) {
+        self.answer_with_stale_copy(cx);
         let due = Vec::from_iter(self.kept.extract_if(.., |(at, _)| cx.reached(*at)));
         cx.extra_inputs.extend(due.into_iter().map(|(_, batch)| Input::Carry(OWN, batch)));
     }
