@@ -105,7 +105,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [safety-records](safety-records.md) | A journal of our own, written twice, because a database that rolls back gives the one wrong answer. |
 | [storage-layout](storage-layout.md) | Eviction with no state, an archive with no catalogue, and a start that does not grow with the log. |
 | [a-start-that-does-not-reread](a-start-that-does-not-reread.md) | The first pass reads a fixed amount and the scrub resumes. Five things had relied on reading everything. |
-| [a-catalogue-for-the-archive](a-catalogue-for-the-archive.md) | A tree of hashes whose roots are united and never chosen between. It is kept in the history, and the stores do not use it yet. |
+| [a-catalogue-for-the-archive](a-catalogue-for-the-archive.md) | A tree of hashes whose roots are united and never chosen between. Packs keep the names of their slots, so the archive still describes itself. A shard's store rests on it. |
 | [review-of-the-bounded-start](review-of-the-bounded-start.md) | An independent attack on that start found a deleted segment beside the cue, a link that `fsck` followed, and two narrow gaps. |
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |

@@ -1,82 +1,84 @@
 # A catalogue for the archive
 
-A catalogue was built and tested by itself. **The stores do not use it, so it is not in the source.** It is in the history, as `crates/store/src/catalogue` of commit `48757260`. To bring it back, apply that commit's changes under `crates`.
-This page has its design, and the steps that remain.
+One catalogue lists the packs of the whole log, of the spilled chunks and of a shard. The code is `crates/store/src/archive/catalogue`, and [storage.md](../docs/storage.md#the-catalogue) describes what it does.
 
 ## The problem
 
-Packs are named by their slots and found by listing. Thirteen files with 1,900 lines find them and decide whether to believe them. That has three limits:
+Packs were named by their slots and found by listing. Three separate mechanisms made up for what a listing cannot show: local notes of the spilled packs, a set of doubled packs in the bookmark, and a census of the archive's size at every start. That had these limits:
 
-- A pack that was dropped on purpose looks like one that was lost, so nothing can be deleted.
-- A name gives a first and a last slot. A shard of a mirror holds one slot in eight, so each reader would fetch packs in vain, and no listing could show a loss.
-- A second copy competes with the first for a name. Several bugs came from that, such as [a repair under an unreadable name](bug-second-copy-under-an-unreadable-name.md) and [a copy that was lost unseen](bug-second-copy-lost-unseen.md).
+- A pack that was dropped on purpose would look like one that was lost, so nothing could be deleted.
+- A name gives a first and a last slot. A shard of a mirror holds one slot in eight, so each reader would fetch packs in vain, and no listing could say what the shard holds.
+- A second copy beside a bad first one could be [lost unseen](bug-second-copy-lost-unseen.md), and the set that showed this held 65,536 names at most.
+- Each start listed the whole archive for its size, and each loss had the whole archive read.
 
 ## The design
 
-```
-catalogue/root                 the owner, an edition, the closed days, up to 4 open days, and an HMAC
-catalogue/dDAY/HASH            a closed day (links to pages), or a closed page (up to 512 entries)
-SECTION/dDAY/FOLDER/HASH       a pack; FOLDER is its newest slot divided by 10,000
-SECTION/AAAAAA/BBB/FIRST-…     a pack of an earlier release, which stays where it is
-```
-
-An entry has a pack's section, day, exact slots, size and name. The root is the same file on the disk and in the bucket. A start reads the disk's root, and makes one request to compare the bucket's. A read of an old slot takes two more.
-The tests show those figures at 700 and at 7,000 packs.
+The catalogue is a tree of hashes under one root. An entry has a pack's name, size and exact slots, and at a shard also its leaves and its hash.
+A start asks nothing of the archive. The first read of an old slot takes five requests: the owner, the root, a volume, a page and the pack. A test shows the same five with ten times the packs.
 
 ### What is open lies in the root
 
 | option | why not |
 | --- | --- |
-| Every addition writes a new page and a new day, named by their hashes. | It leaves two outdated objects each time, in an archive that cannot delete. With pages of 4,096 entries of about 50 bytes, that is 100 KB on average for a validator's pack of 370 KB. |
-| Open pages have fixed names, and are overwritten. | A put that lands late would undo a page under a root that names its new hash. Each page would need the conditions of the root. |
-| **The root holds the open pages and days.** | Chosen. Only one object ever changes, and every other put can land at any time. |
+| Every addition writes a new page and a new volume, named by their hashes. | It leaves two outdated objects each time, in an archive that cannot delete. With pages of 4,096 entries, that is 100 KB on average for a validator's pack of 370 KB. |
+| Open pages have fixed names, and are overwritten. | A put that lands late would undo a page under a root that names its new hash. |
+| **The root holds the open pages and volumes.** | Chosen. Only one object ever changes, and every other put can land at any time. |
 
-The root is uploaded with every addition, so a page has 512 entries and not 4,096. By arithmetic, the open page then adds 13 KB on average, and a mirror's open day 45 KB. Ten years of closed days add 200 KB for each section.
-
-A repair goes to the day of its slots, which may be closed. To rewrite that day would leave the old one behind. So the day gets a second link in the root, which costs about 55 bytes.
+The root is uploaded with every segment, so a page is closed at 48 KB. By arithmetic the open page then adds 24 KB on average, which is 6% of a validator's pack and 0.15% of a mirror's segment. Each closed volume adds about 55 bytes for good.
 
 ### Two roots are united, and neither is chosen
 
 The first idea was that the higher edition wins. But a put whose answer is lost can land after a later one, and a wiped disk can begin from an old root. Two roots then have the same edition, or the higher one lacks packs of the lower.
-A chain of parents would show such a fork, and would not say what to do about it.
+The union of two roots is always safe. The edition only chooses which is the base, so that the work grows with their difference.
 
-Entries are only ever added, so the union of two roots is always right. The edition only chooses which is the base, so that the work grows with their difference. If the bucket's root lacks anything, the caller hears `Doubt::WentBack` before it is overwritten.
+A first version never took an entry out. An archive that was emptied and restored would then miss all its old packs for ever, and each listing would have their slots read again.
+So an entry is struck once all its slots are kept elsewhere. A union can bring it back, which costs one more check.
 
-### One walk serves four cases
+### Packs keep the names of their slots
 
-A **walk** lists the archive's folders in order, and asks its caller what each unknown pack holds. Its place is in the root, and changes together with the entries. It catalogues the packs of earlier releases,
-those beyond an old root after a wipe, those of a lost page, and those that a crash left without an entry. A page that is lost is an error until it is given up, and is never taken for an empty one.
+The first version, in commit `48757260`, named packs `SECTION/DAY/HASH`, and was to replace the object `owner` too. Working through the tests of the old faults showed that this would remove little and cost much:
 
-### The tests
+| it was meant to remove | why that stays anyway |
+| --- | --- |
+| the numbers of second copies | A repair has the same bytes, and so the same hash. If that name stays unreadable, the repair needs another, and must still be read back. |
+| the checks of frames, and the tags | The packs of earlier releases need them. So does a pack with one flipped bit, which would otherwise lose all its slots and not one. |
+| the object `owner` | It is read before every put and has 160 bytes, where the root has tens of kilobytes. The check for another's packs is needed whenever either is gone. |
 
-That commit's `store/tests/store/catalogue.rs` fails each request of an addition in three ways (refused, answer lost, landing late), and cuts the power at each write. It also has wiped and put-back disks, old and forged roots,
-foreign buckets, lost and swapped pages, and 200 random mixes of the faults. Its bucket keeps no conditions, which is the worse case.
+It would have cost the archive's ability to describe itself. With hashes, making the catalogue anew means reading every pack, and the day of a pack needs its block, which neither a shard nor a wiped disk has.
+With slots in the names, a **walk** only lists folders, and a read that the catalogue fails can fall back on one listing. So no fault of the catalogue hides a pack.
+A volume of 10 million slots takes the place of the day, and needs no clock. Nearly all tests that harm packs by their names stand unchanged.
 
-## Why the stores were not switched
+### A wrong guess: that a pack with the right hash needs no check
 
-About 10,000 lines of tests harm packs by their present names and notes. Each stands for a fault that was once a loss, and must be carried over one by one. The points below also each need a decision and a test. A switch without them would have traded known safety for a shorter source.
+With each pack's hash in its entry, a read could skip coding the batches again. Three old tests failed at once. They hand the store a wrong batch or a false share, and expect the read that follows to refuse it.
+That read guards against the node's own bugs, and a share is struck from the list of losses only after it. So validators and whole mirrors verify as before, and have no hashes in their entries. Only a shard, which owes nothing, takes the short cut.
 
-## How to go on
+### Other things that the old tests found
 
-Each step can be released by itself.
+- The disk's root was first written late in a start. A power cut between the journal and the root then looked like a lost root.
+- The catalogue makes a validator ask for a pack that is deleted, which a listing never did. If that name is also unreadable, a repair must not be put under it.
+- A wiped disk now learns of its spilled packs before it knows the codes of later epochs. It must not call those packs damaged.
 
-1. **Keep the catalogue beside the listings.** Open it in `open.rs`. Turn `Doubt::WentBack` into `Loss::Unknown`, and `Doubt::Forgotten` of the spilled section into `Loss::Shares`, and save the list before returning. Call `walk_on` from `Maintenance::Archive`, in turns.
-   Add each pack that `Packs::put_with_repairs` has put, by its present name, which needs a public `Entry::found`. Have the simulator assert that `find` and the listing agree.
-2. **Write the judge of the walk.** A name for which `PackName::has_no_gaps` holds gives its slots without a read. Any other pack is read, and passed through `own_frames`. The day comes from the block of the newest slot, so after a wipe the walk must wait for that block.
-   Before the first root is put in an archive that has packs and no `owner`, keep the check of `Ownership::has_foreign_chunks`.
-3. **Take the debts from the local notes, and not from the walk.** A spilled pack that is in `spilled/` and not in the bucket must become a loss before those notes are deleted. So must the gaps of a pack whose name has a CRC (S9). The walk sees only what is there.
-4. **Read through it,** once `is_complete`. `Packs::find_map`, `slots_in`, `locate`, `may_hold` and `end` take their packs from `find`. `survey.rs` calls `missing`, and `bytes` replaces the census. Until the walk has ended, a read that finds nothing is an error and no loss.
-   The catalogue calls the archive directly, so give it an `Archive` that goes through the alarm and the list of `unreadable.rs`.
-5. **Name new packs by their hashes.** Raise the version of `owner`, since earlier releases would take those packs for lost.
-6. **Delete** `spills.rs`, `doubles.rs`, `census.rs`, `ownership.rs`, `log/survey.rs`, `inherited.rs`, the editions in the list of losses and in the chunks' manifest, and the numbers of second copies. `vouched.rs` and `foreign.rs` stay for the packs of earlier releases, which have no hash.
+## The search after a loss
 
-### Traps
+A search read the whole archive, at 14 hours a pass for each TB. It now reads the newest volume and those with a loss, and the list of losses remembers which.
+That alone would have been less safe. If a rule of the bucket has deleted packs everywhere, the search would end after one volume, and the listings would take days to come to the others. So a missing object also has every folder listed before the cue.
 
-- The checksums of a pack cover its path, which now has the pack's hash. Frame new packs under a fixed name, as `nodes.rs` does.
-- The same slots give the same hash. A repair of a pack whose name stays unreadable must differ in some byte, and must still be read back before its segment is deleted.
-- A spilled chunk is owed because of an entry alone. With the disk's root and the bucket's both put back, only the edition in the chunks' manifest shows it. So keep that one edition, as the root's.
-- `add` fails on a full disk after the bucket has everything. `no_room.rs` and the last resort of an eviction may go on from there, since the next start unites the roots.
-- `fsck` must change no archive, and every call but `find`, `fetch` and `missing` may put the root. It needs a scratch archive, as it has a scratch disk.
-- `Settings::archive_key` is optional, and the catalogue needs one.
-- Deleting breaks the rule that entries are only added. Put the first day that is kept in the root, unite two roots by the higher of those, and drop the earlier days after the union. A node's own `keep_days` is united in the same way, so lowering it needs a counter of its own.
-- A crash can leave a closed page that no root names. It lies in its day's folder under `catalogue/`, which the deletion of that day must list too.
+## Why a shard has a store of its own
+
+A shard shares the frames, the reads by topic, the packs, the tags and the catalogue with the whole log. It does not share the index. The whole log has a row of 133 bytes for every slot, and recovers by replaying a tree over consecutive slots.
+With one slot in eight to 24, nearly every page of that file would be written at every shard. The rows are also what tells a validator that a slot is owed, and a shard owes nothing. So the shard indexes its disk in memory, and its catalogue has the leaves.
+
+## What is left
+
+**Deleting old data.** Put the first volume or folder that is kept in the root. Unite two roots by the higher of those, and drop the earlier entries after the union. The walk and the fallback of a read must stop there too.
+A node's own `keep_days` is united in the same way, so lowering it needs a counter of its own. A crash can leave a closed page that no root names. It lies under `catalogue/VOLUME`, which the deletion must list too.
+
+**A budget for the blocks.** They could be a third section, with block numbers for slots, and one that the archive loses would become a gap like any other. These points need a decision and a test first:
+
+- Ordering reads old blocks for its peers, on its own thread, and must never wait for a bucket. Its own search after a long sleep must still get them.
+- Backfilling reads held blocks while it has the writer's lock, which votes need.
+- Old blocks are appended after new ones, so the oldest segment can hold the newest blocks, which a start needs on the disk.
+- The check of a pack against its blocks takes a failed read for "no objection".
+
+**The index and the tree** still grow by 170 bytes a slot. A row vouches for the verdict of a pack without a tag, and the tree serves compact receipts, so they can leave only with the floor.

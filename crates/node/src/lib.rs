@@ -4,7 +4,6 @@
 //! through [`reading`], and leaves at the port again. [`run()`] starts all three from a [`Config`],
 //! whose files were written by [`found`].
 
-mod archive_size;
 mod clock;
 mod clock_watch;
 pub mod config;

@@ -35,9 +35,7 @@ use crate::reading::{self, Reading};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
-use crate::{
-    Config, Error, Hooks, archive_size, clock_watch, observer, refusals, vote_only, warnings,
-};
+use crate::{Config, Error, Hooks, clock_watch, observer, refusals, vote_only, warnings};
 
 /// One for looking up each peer's name, so that slow name servers hold up nothing else, and a few
 /// for the disk. They are started only when needed.
@@ -238,8 +236,7 @@ async fn serve(
     let opening =
         Opening { sizes: epochs.known().cluster.sizes().clone(), ..config.store_opening() };
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
-    let its_archive = archive.clone();
-    let open = move || Store::open(disk.clone(), its_archive.clone(), opening.clone());
+    let open = move || Store::open(disk.clone(), archive.clone(), opening.clone());
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
     regain_lost_proofs(config, &epochs, &board, &store, &found).await?;
@@ -250,7 +247,6 @@ async fn serve(
         &found,
         board.clone(),
     )?);
-    tokio::spawn(archive_size::measure(archive, Arc::downgrade(&store)));
     if let Some(bucket) = bucket {
         tokio::spawn(warnings::probe_bucket(bucket, Arc::downgrade(&store), board.clone()));
     }

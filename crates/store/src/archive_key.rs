@@ -4,9 +4,9 @@ use std::fmt;
 
 use hmac::{Hmac, KeyInit, Mac as _};
 use sha2::Sha256;
-use tidelog_core::{Digest, Hasher, SecretKeys, first_archive_key};
+use tidelog_core::{Digest, Hasher, SecretKeys, codec, first_archive_key};
 
-use crate::log::Archived;
+use crate::{Owner, log::Archived};
 
 /// A secret that tags what is archived, and that can be derived again after the loss of the disk.
 /// `Debug` does not show it.
@@ -41,6 +41,12 @@ impl ArchiveKey {
     pub(crate) fn mac_of_stamp(&self, stamp: &[u8]) -> Hmac<Sha256> {
         let key = Self(Hasher::new(b"tidelog/witness/").bytes(&self.0.0).finish());
         key.hmac().chain_update(stamp)
+    }
+
+    /// The MAC of the `root` of a catalogue, under a key of its own too.
+    pub(crate) fn mac_of_catalogue(&self, owner: Owner, root: &[u8]) -> Hmac<Sha256> {
+        let key = Self(Hasher::new(b"tidelog/catalogue/").bytes(&self.0.0).finish());
+        key.hmac().chain_update(codec::encode(&owner)).chain_update(root)
     }
 
     fn hmac(&self) -> Hmac<Sha256> {

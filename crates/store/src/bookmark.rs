@@ -10,7 +10,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Result,
-    archive::doubles::Doubles,
     disk::{Files, draft_for},
     format::{Runs, note},
 };
@@ -19,8 +18,6 @@ use crate::{
 const PATH: &str = "scrub/bookmark";
 /// The steps from one write to the next, if only the positions have moved: a minute.
 const STEPS_BETWEEN_WRITES: u32 = 600;
-/// With more second copies than these the file is large, so a change of them waits for that write.
-const FEW_DOUBLES: usize = 1024;
 pub(crate) const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -30,7 +27,6 @@ pub(crate) struct Bookmark {
     pub thinned: Place,
     pub spilled: Place,
     pub round: Option<Round>,
-    pub doubles: Doubles,
 }
 
 /// How far the reading of one store has come.
@@ -82,10 +78,14 @@ impl Bookmark {
             owes_more || new.owed.is_empty() && !old.owed.is_empty()
         };
         let listed = |it: &Self| it.round.clone().map(|round| (round.location, round.has_ended));
-        self.places().into_iter().zip(older.places()).any(differs)
-            || listed(self) != listed(older)
-            || self.doubles.count() <= FEW_DOUBLES && self.doubles != older.doubles
+        self.places().into_iter().zip(older.places()).any(differs) || listed(self) != listed(older)
     }
+}
+
+/// The paths that earlier releases kept behind the bookmark, of packs that share slots with another.
+pub(crate) fn earlier_second_copies(files: &Files) -> Result<Vec<String>> {
+    let file = files.read_whole(PATH)?.unwrap_or_default();
+    Ok(note::decode::<(Bookmark, Vec<String>)>(PATH, &file)?.0.unwrap_or_default().1)
 }
 
 /// The file of the bookmark.

@@ -2,7 +2,7 @@
 
 use crate::{
     Error, Owner, Result,
-    archive::spills,
+    archive::catalogue,
     blocks, chunks,
     disk::Files,
     format::{Manifest, PREAMBLE, Scan, note},
@@ -23,8 +23,11 @@ impl Owner {
             return Err(Error::Foreign { found, expected: self });
         }
         let series = [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER];
-        let notes = match files.size(upgrade::SPILLED_PACKS)? {
-            0 => vec![spills::INDEX.into(), losses::PATH.into()],
+        let notes = match [upgrade::SPILLED_PACKS, upgrade::SPILLED_INDEX].map(|it| files.size(it))
+        {
+            [Err(error), _] | [_, Err(error)] => return Err(error),
+            [Ok(0), Ok(0)] => vec![catalogue::ROOT.into(), losses::PATH.into()],
+            [Ok(0), _] => vec![upgrade::SPILLED_INDEX.into(), losses::PATH.into()],
             _ => vec![upgrade::SPILLED_PACKS.into()],
         };
         for path in series.map(Manifest::<()>::path).into_iter().chain(notes) {
@@ -65,10 +68,15 @@ impl Owner {
         let is_whole = found.get(PREAMBLE..) == renewed.get(PREAMBLE..);
         if is_whole {
             if found != renewed {
-                files.write(PATH, 0, &renewed[..PREAMBLE])?;
+                self.overwrite_version(files)?;
             }
             files.sync(PATH)?;
         }
         Ok(is_whole)
+    }
+
+    /// Fails on a disk where even overwriting needs room.
+    pub(crate) fn overwrite_version(self, files: &Files) -> Result<()> {
+        files.write(PATH, 0, &note::encode(PATH, &self)[..PREAMBLE])
     }
 }

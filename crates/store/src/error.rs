@@ -47,6 +47,9 @@ pub enum Error {
     #[error("the archive cannot {action} {name}: {cause}")]
     Archive { action: &'static str, name: String, cause: io::Error },
 
+    #[error("a shard's store needs an archive key, by which it knows its own verdicts")]
+    NoArchiveKey,
+
     #[error("it cannot write to its witness: {0}")]
     Witness(io::Error),
 
@@ -64,6 +67,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// The `outcome` of a piece of maintenance. Trouble with the archive has raised its own alarm.
+    pub(crate) fn unless_of_archive(outcome: Result<bool>) -> Result<bool> {
+        match outcome {
+            Err(Self::Archive { .. }) => Ok(false),
+            outcome => outcome,
+        }
+    }
+
     /// Whether a read failed in a way that a new file may not, unlike for want of descriptors or memory.
     pub(crate) fn may_be_bad_sector(&self) -> bool {
         use rustix::io::Errno;

@@ -20,25 +20,37 @@ use crate::{
 /// it is, and each may cost a search for its block.
 const SAMPLED_HEADERS: usize = 4;
 
-/// What takes the foreign frames out of a pack. Until the blocks are there, it goes by the chunks alone.
+/// What takes the foreign frames out of a pack. Until the blocks are there, and at a shard, it goes
+/// by the chunks alone.
 pub(crate) fn own_frames(
     settings: Settings,
-    blocks: Arc<Blocks>,
+    blocks: Option<Arc<Blocks>>,
     losses: Arc<Losses>,
 ) -> OwnFrames {
-    Box::new(move |section, frames| {
+    Box::new(move |section, frames, is_as_put| {
         // Empty batches can be the same in two clusters.
         let headers = frames.iter().rev().filter_map(|frame| header(section, frame));
         let mut sample = headers.filter(|(_, header)| header.length > 0).take(SAMPLED_HEADERS);
-        if sample.any(|(slot, header)| is_of_another_log(&blocks, slot, &header)) {
+        if blocks
+            .as_ref()
+            .is_some_and(|it| sample.any(|(slot, header)| is_of_another_log(it, slot, &header)))
+        {
             return (Vec::new(), true);
+        }
+        if is_as_put {
+            return (frames, false);
         }
         let sizes = losses.sizes(&settings);
         let (foreign, own): (Vec<_>, _) = frames
             .into_iter()
             .partition(|it| holds_foreign_bytes(settings.me, &sizes, section, it));
         // A slot after the newest block may have a code that a new disk has yet to learn (rule H12).
-        let end = || blocks.newest().ok().flatten().map_or(Slot(0), |it| it.block.end_slot());
+        let end = || {
+            blocks
+                .as_ref()
+                .and_then(|it| it.newest().ok()?)
+                .map_or(Slot(0), |it| it.block.end_slot())
+        };
         let is_sure =
             foreign.iter().filter_map(Frame::value::<Slot>).min().is_some_and(|it| it < end());
         (own, is_sure)

@@ -201,7 +201,7 @@ impl Inspector<'_> {
     fn try_read<T>(&self, outcome: Result<T>) -> Result<Option<T>> {
         let error = match outcome {
             Err(error @ Error::Disk { .. }) => error,
-            Err(error @ Error::Archive { .. }) if self.store.packs.probe_reads() => error,
+            Err(error @ Error::Archive { .. }) if self.store.packs.access.probe_reads() => error,
             outcome => return outcome.map(Some),
         };
         let mut errors = self.read_errors.borrow_mut();
@@ -257,6 +257,7 @@ impl Inspector<'_> {
 
     /// Reads every pack of chunks that the archive must hold, which lists what they have lost.
     fn spilled(&self) -> Result<()> {
+        while self.try_read(self.store.packs.catalogue.walk_on())? == Some(true) {}
         while self.try_read(self.store.review_owed_shares())? == Some(true) {}
         let mut left = 0..u64::MAX;
         while !left.is_empty() {

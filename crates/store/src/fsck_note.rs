@@ -24,7 +24,7 @@ pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
 pub(crate) fn take_over(files: &Files, losses: &Losses) -> Result<()> {
     if is_there(files)? {
         tracing::warn!("`tidelog fsck` has failed on this folder, so all stores are searched");
-        losses.add(Loss::Unknown);
+        losses.add(Loss::ANY_PACK);
         losses.save()?;
         files.remove(FSCK_NOTE)?;
     }

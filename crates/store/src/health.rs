@@ -3,7 +3,7 @@
 use tidelog_core::{BlockNumber, Slot};
 
 /// How the stores are doing.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
     /// How much of its budget the chunk store has used.
     pub chunk_bytes: u64,
@@ -11,8 +11,10 @@ pub struct Health {
     pub log_bytes: u64,
     /// How much room the disk has beside the reserve.
     pub free_bytes: u64,
-    /// The size of the archive. Until the store [has learnt it](crate::Store::learn_archive_size), only what it has put there.
+    /// The size of the packs that the archive's catalogue lists.
     pub archived_bytes: u64,
+    /// How many bytes of packs have been put since the opening.
+    pub uploaded_bytes: u64,
     /// Roughly where the slots begin that have not moved to the archive.
     pub thinned_below: Slot,
     /// The newest block that [`Store::owe_shares_up_to`](crate::Store::owe_shares_up_to) was given.

@@ -44,6 +44,6 @@ impl Holdings<'_> {
     /// The longest release that an earlier program has written down anywhere on this disk.
     pub fn own_release(&self) -> Slot {
         let acked = self.acked_release.map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
-        acked.max(self.chunks.released()).max(self.packs.spills.released())
+        acked.max(self.chunks.released()).max(self.packs.catalogue.heritage().released)
     }
 }

@@ -7,7 +7,7 @@
 //! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
 //! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
-//! | `spilled` | the names of the archive's packs of chunks | nothing: a name for each 4 MB |
+//! | `catalogue` | the root of the list of the archive's packs | about a page, and 60 bytes a day |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
 //! | `scrub` | where the reading and the listing of all this go on after a start | one small file |
 //! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
@@ -59,6 +59,7 @@ mod retry;
 mod safety;
 mod scrub;
 mod settings;
+mod shard;
 mod share;
 mod spilled;
 mod start_files;
@@ -74,7 +75,7 @@ mod witness;
 mod witness_list;
 mod writer;
 
-pub use archive::{Archive, BucketArchive, Census, FolderArchive, packs::ArchivePlace};
+pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;
@@ -97,6 +98,7 @@ pub use record_log::RecordLog;
 pub use safety::journal::{Site, Witnessed};
 pub use safety::{Found, OwnBatch};
 pub use settings::{Opening, Retention, Settings};
+pub use shard::ShardStore;
 pub use store::Store;
 pub use turns::Turns;
 pub use witness::{Lineage, Witness};

@@ -9,7 +9,7 @@
 //! after a crash it is merely restored twice.
 //!
 //! Damage seldom comes alone, and whoever met it has read only a part. So every new loss also asks
-//! the [scrub](crate::scrub) to search all stores, and the validator is not sound until that is done.
+//! the [scrub](crate::scrub) to search the disk and the packs nearby, and the validator is not sound until that is done.
 
 use std::ops::Range;
 
@@ -38,8 +38,15 @@ pub(crate) enum Loss {
     LogEnd(Slot),
     /// These blocks. They are backfilled (rule R7).
     Blocks(Range<u64>),
-    /// Perhaps something, which only a search can tell.
+    /// Perhaps something on the disk or among the newest packs, which only a search can tell.
     Unknown,
+    /// The same, or something in the archive's packs of these slots.
+    Packs(Range<u64>),
+}
+
+impl Loss {
+    /// Perhaps something anywhere in the archive.
+    pub const ANY_PACK: Self = Self::Packs(0..u64::MAX);
 }
 
 /// All that is lost, with a field for each kind of [`Loss`].
@@ -74,9 +81,13 @@ pub(crate) struct Lost {
     /// The blocks show that no slot from this one on is a legacy slot, whatever the bounds above say.
     #[serde(deserialize_with = "default_if_absent")]
     pub legacy_limit: Option<Slot>,
-    /// No loss: the edition of the [catalogue](crate::archive::spills) that lists all shares that were taken off this list.
+    /// No loss: the edition of the [catalogue](crate::archive::catalogue) that lists all shares that were taken off this list.
     #[serde(deserialize_with = "default_if_absent")]
     pub edition: u64,
+    /// While `unknown` holds, the slots near which the search must read the archive, unless it must
+    /// read all of it.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub suspects: Option<Runs>,
 }
 
 /// The bounds of the [legacy](crate::legacy) slots.
@@ -148,6 +159,10 @@ impl Losses {
     pub fn add(&self, loss: Loss) {
         let mut known = self.known.lock();
         let Known { lost, news, chunk_losses, .. } = &mut *known;
+        let suspected = match &loss {
+            Loss::Shares(slots) | Loss::Slots(slots) | Loss::Packs(slots) => slots.clone(),
+            _ => 0..0,
+        };
         let is_new = match loss {
             Loss::Chunks(path) => {
                 lost.chunks.get_or_insert(path);
@@ -164,10 +179,16 @@ impl Losses {
             Loss::Blocks(numbers) => {
                 lost.blocks.insert(numbers.start.max(lost.log_start.0.0)..numbers.end)
             }
-            Loss::Unknown => true,
+            Loss::Unknown | Loss::Packs(_) => true,
         };
         *news += u64::from(is_new);
         let begins_search = is_new && !std::mem::replace(&mut lost.unknown, true);
+        if begins_search {
+            lost.suspects = Some(Runs::default());
+        }
+        if let Some(suspects) = lost.suspects.as_mut().filter(|_| is_new) {
+            suspects.insert(suspected);
+        }
         drop(known);
         if begins_search {
             self.save().ok();
@@ -209,7 +230,7 @@ impl Losses {
             .chain(shares.iter().cloned().map(Loss::Shares))
             .chain(slots.iter().cloned().map(Loss::Slots))
             .chain(blocks.iter().cloned().map(Loss::Blocks))
-            .chain(unknown.then_some(Loss::Unknown))
+            .chain(unknown.then_some(Loss::ANY_PACK))
             .for_each(|loss| self.add(loss));
     }
 
@@ -260,7 +281,9 @@ impl Losses {
     /// All stores have been read. If more was lost meanwhile, another search is wanted.
     pub fn searched(&self, news: u64) {
         let mut known = self.known.lock();
-        known.lost.unknown &= known.news != news;
+        if known.news == news {
+            (known.lost.unknown, known.lost.suspects) = (false, None);
+        }
     }
 
     /// The confirmed legacy end that a crash would leave. It waits for no disk.

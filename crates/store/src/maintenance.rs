@@ -40,11 +40,8 @@ impl Store {
 
     /// Like [`Self::maintain`], for a validator whose archive may share a link with its peers.
     pub fn maintain_in_turns(&self, kind: Maintenance, turns: &mut dyn Turns) -> Result<bool> {
-        let turns = if self.packs.is_remote() { turns } else { &mut AnyTime };
-        let unless_archive = |outcome| match outcome {
-            Err(Error::Archive { .. }) => Ok(false),
-            outcome => outcome,
-        };
+        let turns = if self.packs.access.is_remote() { turns } else { &mut AnyTime };
+        let unless_archive = Error::unless_of_archive;
         let has_more = match kind {
             Maintenance::StartFiles => {
                 self.watch.step(|| self.mend_start_files());
@@ -56,7 +53,7 @@ impl Store {
                 }
                 false
             }
-            Maintenance::UnreadablePacks => self.packs.retry_unreadable_packs(),
+            Maintenance::UnreadablePacks => self.packs.access.retry_unreadable_packs(),
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();
@@ -78,23 +75,37 @@ impl Store {
             Maintenance::Archive => {
                 self.files.probe();
                 unless_archive(self.find_inherited().map(|()| false))?;
+                let walked = unless_archive(self.walk_in_turns(turns))?;
                 let look_at_start_files = || self.watch.look(|| self.mend_start_files());
                 self.scrub.lock().step(self.holdings(), turns, look_at_start_files);
                 let failure = self.scrub.lock().failure();
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
-                self.packs.probe(self.log.is_crowded() || self.chunks.is_crowded());
+                self.packs.access.probe(self.log.is_crowded() || self.chunks.is_crowded());
                 let surveyed = self.survey.step(self.holdings());
                 // The bookmark goes past a loss only once the list of losses has it.
                 if self.losses.are_durable() {
                     self.keep_bookmark().ok();
                 }
-                surveyed
-                    | unless_archive(self.log.thin(&self.reserve))?
-                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?
+                let moved = unless_archive(self.log.thin(&self.reserve))?
+                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;
+                // Nothing rests on what the walk and the survey have changed, so a failure can wait.
+                self.packs.catalogue.publish().ok();
+                self.packs.catalogue.save().ok();
+                walked | surveyed | moved
             }
         };
         self.losses.save()?;
         Ok(has_more)
+    }
+
+    /// Holds the catalogue against the archive's root at once, and lets a long walk take turns.
+    fn walk_in_turns(&self, turns: &mut dyn Turns) -> Result<bool> {
+        let (catalogue, mut outcome) = (&self.packs.catalogue, Ok(false));
+        catalogue.reconcile()?;
+        if !catalogue.is_complete() && turns.is_open() {
+            turns.take(&mut || outcome = catalogue.walk_on());
+        }
+        outcome
     }
 }

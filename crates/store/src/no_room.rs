@@ -11,7 +11,6 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::{
     Archive, Disk, Result, Settings, Store,
-    archive::spills,
     chunks::{self, Progress},
     disk::{Files, ScratchDisk},
     format::{Manifest, note, segment_path},
@@ -56,10 +55,9 @@ impl FullDisk<'_> {
                     return Ok(false);
                 };
                 // Nothing is overwritten while the archive is away, nor uploaded while nothing can be overwritten.
-                view.packs.claim()?;
-                if !spills::set_partial_before_opening(&self.files)? {
-                    return Ok(false);
-                }
+                view.packs.access.claim()?;
+                self.settings.owner().overwrite_version(&self.files)?;
+                // The next start takes these packs from the archive's catalogue into the disk's.
                 view.packs.put_spilled(&ordered)?;
                 complete = Some(Manifest { first: old.first + 1, last: old.last, state });
                 Ok(true)

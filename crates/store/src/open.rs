@@ -10,20 +10,23 @@ use tidelog_core::Slot;
 
 use crate::{
     Archive, Blocks, Disk, Found, Opening, Result, Store, WholeLog,
-    archive::{ownership::Ownership, packs::Packs},
+    archive::packs::Packs,
     bookmark::{BookmarkFile, EVERYTHING},
     chunks::Chunks,
     disk::Files,
     evidence::Evidence,
     foreign::own_frames,
+    format::Manifest,
     fsck_note,
     legacy::read_release,
+    log,
     losses::{Loss, Losses},
     openings::mend_marks,
     reserve::Reserve,
     safety::Safety,
     scrub::Scrub,
     survey::Survey,
+    upgrade::upgrade,
     wanted::Restoring,
     watch::Watch,
 };
@@ -42,13 +45,14 @@ impl Store {
         let losses = Arc::new(Losses::open(&files)?);
         losses.learn_sizes(&sizes);
         let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-        let own_frames = own_frames(settings, blocks.clone(), losses.clone());
-        let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
-        let packs = Arc::new(Packs::open(archive, &files, ownership, losses.clone())?);
+        let own_frames = own_frames(settings, Some(blocks.clone()), losses.clone());
+        let packs =
+            Arc::new(Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?);
+        upgrade(&files, &losses, &packs.catalogue)?;
+        packs.catalogue.save()?;
         let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
         let (bookmark_file, mut bookmark) = BookmarkFile::open(&files)?;
-        packs.recall_doubles(bookmark.doubles.clone());
         let mut store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
             chunks,
@@ -80,13 +84,15 @@ impl Store {
         }
         let found = store.reopen()?;
         store.log.settle_end(|| store.ordered_end())?;
-        store.packs.spills.compare_edition(store.chunks.needed_edition())?;
-        store.packs.spills.note_edition()?;
+        store.packs.catalogue.require_edition(store.chunks.needed_edition())?;
         store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
         store.keep_first_slot()?;
         store.take_over_release();
         store.owe_unlisted_chunks()?;
-        if !store.files.some_damaged().is_empty() {
+        if store.files.has_damage(&Manifest::<()>::path(log::FOLDER)) {
+            // Slots may then pass for archived that never were.
+            store.losses.add(Loss::ANY_PACK);
+        } else if !store.files.some_damaged().is_empty() {
             store.losses.add(Loss::Unknown);
         }
         fsck_note::take_over(&store.files, &store.losses)?;
@@ -99,7 +105,7 @@ impl Store {
         // A mirror gives no cue, and never binds a copy.
         if store.is_copy() && !settings.me.is_mirror() {
             bookmark.doubt_disk();
-            if !store.packs.is_remote() {
+            if !store.packs.access.is_remote() {
                 bookmark.doubt_archive();
             }
         }

@@ -9,9 +9,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Result,
-    archive::spills,
+    archive::catalogue,
     blocks, chunks,
-    disk::{Files, draft_for, folder_of},
+    disk::{Files, draft_for},
     evidence,
     format::{Draft, Manifest, Scan, note, segment_path, segments_in, without_flaws},
     late_start::NAMED_SLOT,
@@ -38,7 +38,7 @@ fn notes() -> Vec<String> {
     let others = [
         owner::PATH,
         losses::PATH,
-        spills::INDEX,
+        catalogue::ROOT,
         payers_pin::PATH,
         witness_list::PATH,
         NAMED_SLOT,
@@ -59,12 +59,11 @@ pub(crate) fn mend_marks(files: &Files) -> Result<()> {
     Ok(())
 }
 
-/// The proofs, lists of packs and closed segments whose openings have one bad mark. Both were synced.
+/// The proofs and closed segments whose openings have one bad mark. Both were synced.
 fn closed_with_a_bad_mark(files: &Files) -> Result<Vec<String>> {
-    let mut paths = Vec::new();
-    for folder in [evidence::FOLDER, folder_of(spills::INDEX)] {
-        paths.extend(files.list(folder)?.iter().map(|name| format!("{folder}/{name}")));
-    }
+    let proofs = files.list(evidence::FOLDER)?;
+    let mut paths =
+        Vec::from_iter(proofs.iter().map(|name| format!("{}/{name}", evidence::FOLDER)));
     for folder in [safety::OWN_FOLDER, chunks::FOLDER, blocks::FOLDER, log::FOLDER] {
         let manifest = note::read::<Manifest<()>>(files, &Manifest::<()>::path(folder))?;
         let closed = manifest.map_or(0..0, |it| it.first..it.last);

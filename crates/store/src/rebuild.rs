@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use crate::{
     Archive, Blocks, Disk, Error, Inspection, Opening, Result, WholeLog,
-    archive::{
-        ownership::Ownership,
-        packs::{Packs, failure},
-    },
+    archive::{access::failure, packs::Packs},
     chunks::Chunks,
     disk::Files,
     foreign::own_frames,
@@ -16,9 +13,10 @@ use crate::{
     losses::Losses,
     openings::{mend_closed_files, mend_marks},
     safety,
+    upgrade::upgrade,
 };
 
-/// Rebuilds a stopped validator's indexes, tree and manifests, and then checks it like
+/// Rebuilds a stopped validator's indexes, tree, manifests and catalogue, and then checks it like
 /// [`fsck`](crate::fsck()). All that is lost goes on its list of losses, to be restored after its next
 /// start. It asks no peer, leaves the journal as it is, and drops nothing but torn tails. If it is cut
 /// short, run it again.
@@ -35,15 +33,21 @@ pub fn rebuild(
     let losses = Arc::new(Losses::open(&files)?);
     losses.learn_sizes(&opening.sizes);
     let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-    let own_frames = own_frames(settings, blocks.clone(), losses.clone());
-    let ownership = Ownership::new(settings.owner(), &files, losses.clone(), own_frames);
-    let packs = Arc::new(Packs::open(archive.clone(), &files, ownership, losses.clone())?);
+    let own_frames = own_frames(settings, Some(blocks.clone()), losses.clone());
+    let packs =
+        Arc::new(Packs::open(archive.clone(), &files, &settings, (losses.clone(), own_frames))?);
+    upgrade(&files, &losses, &packs.catalogue)?;
+    packs.catalogue.require_edition(0)?;
     safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     blocks.rebuild()?;
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
-    packs.claim()?;
+    packs.access.claim()?;
+    packs.catalogue.walk_again();
+    while packs.catalogue.walk_on()? {}
+    packs.catalogue.publish()?;
+    packs.catalogue.save()?;
     let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;

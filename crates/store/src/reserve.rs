@@ -73,7 +73,7 @@ impl Reserve {
 
     /// Does `work`, and if that lacks room, once more with the room of the reserve. Any writer can take
     /// that room meanwhile, so `work` must be short, and never wait for the archive.
-    pub fn lend_to(&self, work: impl Fn() -> Result<()>) -> Result<()> {
+    pub fn lend_to<T>(&self, work: impl Fn() -> Result<T>) -> Result<T> {
         match work() {
             Err(error) if error.is_for_want_of_room() => self.without(work),
             outcome => outcome,
@@ -81,7 +81,7 @@ impl Reserve {
     }
 
     /// Gives up the reserve for as long as `work` takes.
-    pub fn without(&self, work: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn without<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         let mut kept = self.kept.lock();
         let lent = self.files.free_reserve()?;
         let outcome = work();

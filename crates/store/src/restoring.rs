@@ -9,7 +9,7 @@ use std::{ops::Range, sync::Arc};
 use tidelog_core::{Chunk, FullBlock, Header, Slot, ValidatorId, chunk_size};
 
 use crate::{
-    Result, Store, archive::packs::PACK_BYTES, format::Draft, share::ShareFrame,
+    Result, Store, archive::upload::PACK_BYTES, format::Draft, share::ShareFrame,
     wanted::BYTES_AT_ONCE,
 };
 
@@ -64,13 +64,13 @@ impl Store {
         }
         let (frames, bytes) = (state.fetched.clone(), state.fetched_bytes);
         drop(state);
-        let names = self.packs.put_spilled(&frames)?;
+        self.packs.put_spilled(&frames)?;
         let mut state = self.restoring.0.lock();
         state.fetched.retain(|slot, _| !frames.contains_key(slot));
         (state.fetched_bytes, state.steps_since_put) = (state.fetched_bytes - bytes, 0);
         drop(state);
-        // If this fails, the review lists each pack before it relies on it.
-        self.packs.spills.add(&names).map(|()| true)
+        // If this fails, the review saves it before it relies on a pack.
+        self.packs.catalogue.save().map(|_| true)
     }
 
     /// Takes the oldest owed slots off the list if their shares are there, and says whether there were
@@ -112,7 +112,7 @@ impl Store {
                 bytes += chunk_size(self.sizes().at(slot), header.length) as u64;
             }
             if has_share {
-                let edition = self.packs.spills.edition();
+                let edition = self.packs.catalogue.saved_edition();
                 self.losses.strike(|lost| {
                     lost.shares.remove(slot.0..slot.next().0);
                     lost.edition = lost.edition.max(edition);

@@ -5,7 +5,8 @@
 //! A pass goes from new to old, since what stopped the validator most likely hit the new.
 //!
 //! After a new loss, all passes begin afresh and go faster. That is a **search**. It is repeated until
-//! one has read everything and found nothing new, and only then is the list of losses complete.
+//! one has read everything and found nothing new, and only then is the list of losses complete. Of the
+//! archive it reads only the newest volume and those with a loss, unless all of it is in doubt.
 //!
 //! The [files that only a start reads](crate::start_files) are read at the end of each search.
 //!
@@ -24,7 +25,10 @@ use tidelog_core::{BlockNumber, Slot};
 
 use crate::{
     Blocks, Result,
-    archive::{name::Section, spills},
+    archive::{
+        catalogue,
+        name::{Section, VOLUME_SLOTS},
+    },
     blocks,
     bookmark::{Bookmark, EVERYTHING, Place},
     disk::folder_of,
@@ -45,6 +49,8 @@ const SEARCH_PACE: u64 = 10;
 const FIRST_DISK_BYTES: u64 = 512_000_000;
 /// The same for each section of the archive, which takes about 6 s on a link that has room.
 const FIRST_ARCHIVE_BYTES: u64 = 128_000_000;
+/// The most slots that it takes in, since each counts for a read.
+const FIRST_SLOTS: u64 = FIRST_ARCHIVE_BYTES / READ_BYTES;
 /// In which steps a first pass goes as fast as a search: for a minute, once the start has had a
 /// second to itself. One that owes a whole archive must not take the link for days.
 const FAST_FIRST_STEPS: Range<u64> = 10..600;
@@ -131,16 +137,15 @@ impl Scrub {
             thinned: self.thinned.place(),
             spilled: self.spilled.place(),
             round: None,
-            doubles: held.packs.doubles(),
         };
         let failed_reads = &held.files.failed_reads;
         if [blocks::FOLDER, log::FOLDER].iter().any(|it| failed_reads.doubts_file_in(it)) {
             bookmark.doubt_disk();
         }
-        if failed_reads.doubts_file_in(folder_of(spills::INDEX)) {
+        if failed_reads.doubts_file_in(folder_of(catalogue::ROOT)) {
             bookmark.spilled.owed.insert(EVERYTHING);
         }
-        for (section, slots) in held.packs.failed_slots() {
+        for (section, slots) in held.packs.access.failed_slots() {
             match section {
                 Section::Log => bookmark.thinned.owed.insert(slots),
                 Section::Spilled => bookmark.spilled.owed.insert(slots),
@@ -155,7 +160,7 @@ impl Scrub {
         self.blocks.is_first && has_blocks
             || self.log.is_first && held.log.len() > Slot(0)
             || self.thinned.is_first && held.log.archived_below() > Slot(0)
-            || self.spilled.is_first && held.packs.spills.last_folder().is_some()
+            || self.spilled.is_first && held.packs.last_spilled_folder().is_some()
     }
 
     /// Why something could not be read, if it has not been read since.
@@ -170,7 +175,19 @@ impl Scrub {
 
     /// Whether a search is under way, and does not merely wait for what it has failed to read.
     fn is_searching(&self) -> bool {
-        self.search.is_some() && !self.passes().iter().all(|pass| pass.has_ended)
+        self.search.is_some()
+            && !self.passes().iter().all(|pass| pass.has_ended && pass.owed.is_empty())
+    }
+
+    fn begin_search(&mut self, search: Option<u64>, held: Holdings) {
+        let old = std::mem::replace(self, Self { search, steps: self.steps, ..Self::default() });
+        let Some(suspects) = held.losses.look(|lost| lost.suspects.clone()) else { return };
+        let log = held.log;
+        let thinned = log.start().0..log.archived_below().0;
+        self.thinned = old.thinned.searching(thinned, &suspects, log.thinned_below());
+        let end = held.packs.catalogue.end(Section::Spilled);
+        self.spilled = old.spilled.searching(0..end.0, &suspects, end);
+        held.packs.forget_cached();
     }
 
     /// `look_at_start_files` is called at the end of a search.
@@ -182,7 +199,7 @@ impl Scrub {
     ) {
         let Holdings { losses, blocks, chunks, log, packs, .. } = held;
         if let (None, search @ Some(_)) = (self.search, losses.search_wanted()) {
-            *self = Self { search, steps: self.steps, ..Self::default() };
+            self.begin_search(search, held);
         }
         let is_early = FAST_FIRST_STEPS.contains(&self.steps) && self.is_in_first_pass(held);
         self.steps += 1;
@@ -217,7 +234,8 @@ impl Scrub {
             log.start().0..end
         };
         // While the archive does not answer, every read fails at once, and a pass would skip it all.
-        if packs.is_readable() {
+        // Nor can a pass miss a spilled pack that the catalogue has yet to find.
+        if packs.access.is_readable() && packs.catalogue.is_complete() {
             for is_spilled in [self.is_spilled_next, !self.is_spilled_next] {
                 let was_open = turns.is_open();
                 if is_spilled {
@@ -269,6 +287,20 @@ impl Pass {
         owed.remove(0..numbers.start);
         owed.remove(numbers.end..u64::MAX);
         Self { is_first: true, owed, newest_bytes, resumes_below: place.below, ..Self::default() }
+    }
+
+    /// This pass over the archived `slots`, once it must first read the volumes that have
+    /// `suspects`, and those of the newest slots before `newest`. It then goes on where it was.
+    fn searching(self, slots: Range<u64>, suspects: &Runs, newest: Slot) -> Self {
+        let mut place = self.place();
+        for run in suspects.iter().chain([&(newest.minus(FIRST_SLOTS).0..u64::MAX)]) {
+            let end = run.end.checked_next_multiple_of(VOLUME_SLOTS).unwrap_or(u64::MAX);
+            place.owed.insert(run.start / VOLUME_SLOTS * VOLUME_SLOTS..end);
+        }
+        if slots.is_empty() || place.owed.gaps(&slots).next().is_none() {
+            return Self::default();
+        }
+        Self { is_first: false, has_ended: true, rest: self.rest, ..Self::first(&place, slots, 0) }
     }
 
     fn place(&self) -> Place {

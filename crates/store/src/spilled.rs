@@ -1,7 +1,7 @@
 //! The chunks that were pushed out to the archive.
 //!
 //! A validator that only votes has nearly all its chunks there. So a chunk that the
-//! [catalogue](crate::archive::spills) lists and the archive cannot give is a loss like any other, and its
+//! [catalogue](crate::archive::catalogue) lists and the archive cannot give is a loss like any other, and its
 //! share is [restored](crate::restoring) (rule S7).
 //!
 //! Of a pack with gaps, earlier releases noted too little to tell a gap from a forger's theft. So each gap
@@ -14,7 +14,8 @@ use tidelog_core::{Chunk, Header, Slot};
 use crate::{
     Result,
     archive::{
-        name::{PackName, Section},
+        catalogue::Entry,
+        name::{Section, slots_of_folder},
         packs::Contents,
     },
     chunks::Stored,
@@ -30,8 +31,9 @@ impl Holdings<'_> {
         let of_this_batch = |stored: Stored| (stored.header == *header).then_some(stored);
         let stored = packs.find_map(Section::Spilled, slot, of_this_batch)?;
         if stored.is_none() && slot >= self.excused_below() {
-            for name in packs.spills.covering(slot)? {
-                self.check_pack(name, slot.0..slot.next().0)?;
+            let entries = packs.catalogue.find(Section::Spilled, slot.0..slot.next().0)?;
+            for entry in entries.iter().filter(|it| it.slots.contains(slot)) {
+                self.check_pack(entry, slot.0..slot.next().0)?;
             }
         }
         Ok(stored.filter(|stored| stored.is_chunk_of(header)).map(|stored| stored.chunk))
@@ -41,29 +43,48 @@ impl Holdings<'_> {
     /// says how many bytes that took.
     pub fn scrub_spilled(&self, left: &mut Range<u64>) -> Result<u64> {
         let (end, packs) = (Slot(std::mem::take(&mut left.end)), self.packs);
-        packs.complete_spills()?;
-        let names = packs.spills.last_below(end)?;
-        left.end = names.first().map_or(0, |name| name.last.0);
-        names.into_iter().map(|name| self.check_pack(name, name.slots())).sum()
+        let entries = packs.catalogue.last_below(Section::Spilled, end)?;
+        left.end = entries.first().map_or(0, |it| it.name().last.0);
+        entries.iter().map(|it| self.check_pack(it, it.name().slots())).sum()
     }
 
     /// Lists as lost the chunks of the packs that this `folder` of the archive should have, and has not.
     pub fn survey_spilled(&self, folder: u64) -> Result<()> {
         let packs = self.packs;
-        // This comes first, since an eviction may add a pack at any moment.
-        let owed = packs.spills.in_folder(folder)?;
-        if !owed.is_empty() {
-            for name in owed.difference(&packs.list_afresh(Section::Spilled, folder)?) {
-                self.check_pack(*name, name.slots())?;
+        if packs.catalogue.find(Section::Spilled, slots_of_folder(folder))?.is_empty() {
+            return Ok(());
+        }
+        let mut needless = Vec::new();
+        for entry in packs.take_inventory(Section::Spilled, folder)?.missing {
+            self.check_pack(&entry, entry.name().slots())?;
+            let is_owed = |run| self.losses.look(|lost| lost.shares.overlaps(&run));
+            if !entry.slots.runs().any(is_owed) && self.has_other_shares(&entry) {
+                needless.push(entry.path);
             }
         }
-        Ok(())
+        packs.catalogue.strike(&needless)
+    }
+
+    /// Whether each share in the pack of `entry` is excused, or is also in a place whose loss would show.
+    fn has_other_shares(&self, entry: &Entry) -> bool {
+        let released = self.excused_below();
+        entry.slots.iter().all(|slot| slot < released || self.is_made_up(slot))
+    }
+
+    /// Whatever takes a slot off the list must also keep it off, or the search would never end.
+    fn is_made_up(&self, slot: Slot) -> bool {
+        let holds_share = || {
+            let full = self.blocks.containing(slot).ok()??;
+            self.holds_share(slot, full.header(slot)?).ok()
+        };
+        self.log.can_encode(slot).unwrap_or(false) || holds_share() == Some(true)
     }
 
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
-    /// slots, but not which, so each that it lacks between the first and the last counts. While the
-    /// name shows no damage, it looks no further than `doubted`, which keeps a read cheap.
-    fn check_pack(&self, name: PackName, doubted: Range<u64>) -> Result<u64> {
+    /// slots, and then each slot of its entry that it lacks counts. While the name shows no damage,
+    /// it looks no further than `doubted`, which keeps a read cheap.
+    fn check_pack(&self, entry: &Entry, doubted: Range<u64>) -> Result<u64> {
+        let name = entry.name();
         // An earlier program may have deleted a pack of released chunks.
         let released = self.excused_below();
         if name.last < released {
@@ -77,21 +98,16 @@ impl Holdings<'_> {
         }
         if !name.may_name(&held) {
             if doubted != name.slots() {
-                return self.check_pack(name, name.slots());
+                return self.check_pack(entry, name.slots());
             }
             if !is_partly_unread {
-                self.files.report_damage(&format!("archive/{}", Section::Spilled.path(name)));
+                self.files.report_damage(&format!("archive/{}", entry.path));
             }
         }
-        for slot in doubted.map(Slot).filter(|slot| held.binary_search(slot).is_err()) {
-            // Whatever takes a slot off the list must also keep it off, or the search would never end.
-            let holds_share = || {
-                let full = self.blocks.containing(slot).ok()??;
-                self.holds_share(slot, full.header(slot)?).ok()
-            };
-            let is_made_up =
-                || self.log.can_encode(slot).unwrap_or(false) || holds_share() == Some(true);
-            if slot >= released && !is_made_up() {
+        let is_lacking =
+            |slot: &Slot| entry.slots.contains(*slot) && held.binary_search(slot).is_err();
+        for slot in doubted.map(Slot).filter(is_lacking) {
+            if slot >= released && !self.is_made_up(slot) {
                 self.losses.add(Loss::Shares(slot.0..slot.next().0));
             }
         }

@@ -5,7 +5,7 @@
 //!
 //! | damaged, gone, an old copy, or in a sector that cannot be read | is |
 //! | --- | --- |
-//! | the journal, a manifest, `owner`, the list of losses, the index of spilled packs, the bookmark | written anew from memory |
+//! | the journal, a manifest, `owner`, the list of losses, the catalogue's root, the bookmark | written anew from memory |
 //! | an unordered own batch | written again from memory |
 //! | a series' last segment, so that a start would cut it off | closed, since a start cuts no other |
 //!
@@ -44,7 +44,7 @@ impl Store {
             self.chunks.mend_series(),
             self.blocks().mend_series(),
             self.log().mend_series(),
-            self.packs.spills.mend_index(),
+            self.packs.catalogue.mend(),
             mend_owner(),
         ];
         outcomes.into_iter().collect()

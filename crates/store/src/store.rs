@@ -153,13 +153,13 @@ impl Store {
 
     /// Has the archive name its owner now, rather than before its first pack. Fails if it is another's.
     pub fn claim_archive(&self) -> Result<()> {
-        self.packs.claim()
+        self.packs.access.claim()
     }
 
     /// Claims the archive, and makes sure that it is fit to be the witness that votes wait for.
     pub fn claim_archive_as_witness(&self) -> std::io::Result<()> {
         self.claim_archive().map_err(std::io::Error::other)?;
-        self.packs.require_conditions()
+        self.packs.access.require_conditions()
     }
 
     /// Whether to take more chunks. It turns `false` well before commits are refused, so that
@@ -310,11 +310,6 @@ impl Store {
         self.evidence.accused()
     }
 
-    /// Takes the result of a [`Census`](crate::Census) for the size of the archive. Later puts add to it.
-    pub fn learn_archive_size(&self, bytes: u64) {
-        self.packs.learn_size(bytes);
-    }
-
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
         // These come first, since each lists what it has missed before it goes on.
@@ -322,7 +317,8 @@ impl Store {
         let scrub_failure = self.scrub_failure.lock().clone();
         let has_failed_reads = scrub_failure.is_some()
             || self.files.failed_reads.is_in_doubt()
-            || self.packs.has_failed_reads() && survey::last_folder(self.holdings()).is_some();
+            || self.packs.access.has_failed_reads()
+                && survey::last_folder(self.holdings()).is_some();
         let is_archive_in_doubt = self.survey.is_in_doubt(self.holdings());
         let doubtful_end = self.log.doubtful_end();
         let lost = self.losses.look(Lost::clone);
@@ -332,7 +328,8 @@ impl Store {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
             free_bytes: self.room.load(SeqCst),
-            archived_bytes: self.packs.size(),
+            archived_bytes: self.packs.catalogue.bytes(),
+            uploaded_bytes: self.packs.uploaded(),
             thinned_below: self.log.thinned_below(),
             owed_up_to: lost.restoration.0,
             must_retrieve_below: lost.must_retrieve_below().max(doubtful_end),
@@ -343,7 +340,7 @@ impl Store {
             is_searching: lost.unknown || is_archive_in_doubt || has_unmended_files,
             is_in_first_pass,
             has_failed_reads,
-            archive_alarm: self.packs.alarm(),
+            archive_alarm: self.packs.access.alarm(),
             read_alarm: self.files.failed_reads.alarm().or(scrub_failure),
             damaged_files: self.files.some_damaged(),
         }

@@ -8,13 +8,18 @@
 //! the oldest, the newest, and some evenly between. An archive at a new location may be a copy that
 //! is incomplete, so all its folders are listed first, once. The survey then goes on where it was,
 //! with one folder a second until it has been round, and more slowly from there on. Whatever it
-//! misses begins a search, which finds the rest.
+//! misses begins a search of that volume, and all folders are listed again.
 
 use std::{collections::BTreeSet, ops::Range};
 
 use parking_lot::Mutex;
 
-use crate::{Result, archive::name::FOLDER_SLOTS, bookmark::Round, holdings::Holdings};
+use crate::{
+    Result,
+    archive::name::{FOLDER_SLOTS, VOLUME_SLOTS},
+    bookmark::Round,
+    holdings::Holdings,
+};
 
 /// How many folders are listed after a start. An archive with no more than these is listed whole.
 const SAMPLES: u64 = 16;
@@ -52,6 +57,10 @@ enum Stage {
 }
 
 impl Progress {
+    fn is_listing_all(self) -> bool {
+        matches!(self.stage, Stage::ListingAll | Stage::ListingRest)
+    }
+
     fn holds_up_the_cue(self) -> bool {
         !matches!(self.stage, Stage::Watching(_))
     }
@@ -59,7 +68,8 @@ impl Progress {
 
 impl Survey {
     pub fn resume(round: Option<&Round>, held: Holdings) -> Self {
-        let round = round.filter(|it| is_large(held) && it.location == held.packs.location());
+        let round =
+            round.filter(|it| is_large(held) && it.location == held.packs.access.location());
         let progress = round.map(|&Round { next, has_ended, .. }| {
             let stage = if has_ended { Stage::Sampling(0) } else { Stage::ListingRest };
             Progress { stage, next, ..Progress::default() }
@@ -69,22 +79,36 @@ impl Survey {
 
     /// Where a start should go on.
     pub fn round(&self, held: Holdings) -> Option<Round> {
-        let Progress { stage, next, .. } = *self.0.lock();
-        let has_ended = !matches!(stage, Stage::ListingAll | Stage::ListingRest);
-        is_large(held).then(|| Round { location: held.packs.location(), next, has_ended })
+        let progress = *self.0.lock();
+        let (next, has_ended) = (progress.next, !progress.is_listing_all());
+        is_large(held).then(|| Round { location: held.packs.access.location(), next, has_ended })
     }
 
     /// Whether the archive may lack packs that nobody has missed yet.
     pub fn is_in_doubt(&self, held: Holdings) -> bool {
         let progress = *self.0.lock();
-        (progress.has_failed || progress.holds_up_the_cue()) && last_folder(held).is_some()
+        let is_walked = held.packs.catalogue.is_complete();
+        (progress.has_failed || progress.holds_up_the_cue() || !is_walked)
+            && last_folder(held).is_some()
     }
 
     /// Looks at the archive if that is due, and says whether to call again at once. A look that
     /// fails has raised its own alarm, and the next step repeats it.
     pub fn step(&self, held: Holdings) -> bool {
         // The lock is not held during the look, since `status` must not wait for the archive.
-        let before = *self.0.lock();
+        let mut before = *self.0.lock();
+        if !held.packs.catalogue.is_complete() {
+            return false;
+        }
+        // A search reads only the volumes near a loss, and packs may be gone from any other too.
+        let has_missed = held.packs.access.take_news_of_missing();
+        if has_missed
+            && held.losses.search_wanted().is_some()
+            && has_many_volumes(held)
+            && !before.is_listing_all()
+        {
+            before = Progress::default();
+        }
         let after = match before.steps_to_wait.checked_sub(1) {
             Some(steps_to_wait) => Progress { steps_to_wait, ..before },
             None => look(before, held).unwrap_or(Progress { has_failed: true, ..before }),
@@ -97,13 +121,18 @@ impl Survey {
 /// No later folder has to hold anything, in either section.
 pub(crate) fn last_folder(held: Holdings) -> Option<u64> {
     let of_log = held.log.archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
-    of_log.max(held.packs.spills.last_folder())
+    of_log.max(held.packs.last_spilled_folder())
 }
 
 /// The numbers of the folders that may have to hold something.
 fn folders(held: Holdings) -> Range<u64> {
     let first = held.log.start().0 / FOLDER_SLOTS;
     first..last_folder(held).map_or(first, |last| first.max(last + 1))
+}
+
+fn has_many_volumes(held: Holdings) -> bool {
+    let [first, last] = [folders(held).start, last_folder(held).unwrap_or(0)];
+    first * FOLDER_SLOTS / VOLUME_SLOTS < last * FOLDER_SLOTS / VOLUME_SLOTS
 }
 
 fn is_large(held: Holdings) -> bool {
@@ -116,7 +145,7 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
     if !has_looked {
         // Another's packs have the same names, so the newest of each section are read as well.
         log.scrub_archived(log.thinned_below().minus(1))?;
-        if packs.spills.last_folder().is_some() {
+        if packs.last_spilled_folder().is_some() {
             held.scrub_spilled(&mut (0..u64::MAX))?;
         }
     }
@@ -133,7 +162,7 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
     if with_newest {
         // An archive that was put back lacks the newest packs.
         listed.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
-        listed.extend(packs.spills.last_folder());
+        listed.extend(packs.last_spilled_folder());
     }
     for folder in listed {
         log.survey(folder)?;

@@ -1,6 +1,6 @@
 //! Owing the spilled chunks that an earlier release may never have written down (rule S9).
 //!
-//! The release before the [catalogue](crate::archive::spills) listed 4,096 packs at most, and began an
+//! The release before the list of losses listed 4,096 packs at most, and began an
 //! empty list if it found its own damaged. Later ones took that list over, and kept no sign of where it
 //! came from. If the archive has lost a pack that it left out, the disk looks just as if the validator had
 //! not voted for those slots.
@@ -13,13 +13,12 @@ use std::{ops::Range, sync::Arc};
 
 use tidelog_core::{FullBlock, Slot};
 
-use crate::{Result, Store, blocks, losses::Loss};
+use crate::{Result, Store, archive::name::Section, blocks, losses::Loss};
 
 impl Store {
     /// Does so once. The catalogue hears of it last, so after a crash it is simply done again.
     pub(crate) fn owe_unlisted_chunks(&self) -> Result<()> {
-        let spills = &self.packs.spills;
-        if spills.accounts_for_all() {
+        if !self.packs.catalogue.heritage().has_unlisted {
             return Ok(());
         }
         // No chunk is spilled before the first eviction.
@@ -34,7 +33,7 @@ impl Store {
             }
             self.losses.save()?;
         }
-        spills.set_accounts_for_all(true)
+        self.packs.catalogue.note_unlisted_owed()
     }
 
     /// From where on each of `slots` has its chunk in the chunk store, or in a listed pack whose loss
@@ -51,7 +50,7 @@ impl Store {
                 from = slot;
                 continue;
             }
-            let packs = self.packs.spills.covering(slot).unwrap_or_default();
+            let packs = self.packs.catalogue.names_at(Section::Spilled, slot).unwrap_or_default();
             let Some(pack) = packs.into_iter().find(|it| it.has_no_gaps()) else { break };
             from = pack.first;
         }

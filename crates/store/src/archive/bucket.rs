@@ -5,6 +5,7 @@
 mod trial;
 
 use std::{
+    collections::BTreeMap,
     env,
     error::Error as _,
     io, iter,
@@ -42,8 +43,8 @@ pub struct BucketArchive {
     uploads: Arc<dyn ObjectStore>,
     location: String,
     patience: Patience,
-    /// What was last put by [`Archive::replace`], and the version that the server gave it.
-    replaced: Mutex<Option<(Bytes, PutResult)>>,
+    /// What [`Archive::replace`] has last put under each name, and the version that the server gave it.
+    replaced: Mutex<BTreeMap<String, (Bytes, PutResult)>>,
     /// Whether the server keeps the conditions of puts, once a [`trial`] has settled that. If it does,
     /// no replacement goes without one.
     verdict: OnceLock<Result<(), trial::Flaw>>,
@@ -217,7 +218,7 @@ impl Archive for BucketArchive {
 
     /// It takes one conditional put if `old` was put by this. Otherwise it reads first.
     fn replace(&self, name: &str, old: Option<&Bytes>, new: Bytes) -> io::Result<bool> {
-        let known = self.replaced.lock().take().filter(|(bytes, _)| Some(bytes) == old);
+        let known = self.replaced.lock().remove(name).filter(|(bytes, _)| Some(bytes) == old);
         let (found, unchanged) = match known {
             Some((bytes, version)) => (Some(bytes), PutMode::Update(version.into())),
             None => self.download(name)?,
@@ -233,7 +234,7 @@ impl Archive for BucketArchive {
             // Some servers refuse even a true condition.
             None => self.upload(name, new.clone(), PutMode::Overwrite)?.map_err(with_root_cause)?,
         };
-        *self.replaced.lock() = Some((new, answer));
+        self.replaced.lock().insert(name.to_owned(), (new, answer));
         Ok(true)
     }
 

@@ -59,10 +59,10 @@ impl Archive for FolderArchive {
 
     fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
         let sized = |name| {
-            // A draft may have been renamed since the listing.
-            let size = if_present(self.disk.size(&path(&format!("{folder}/{name}"))))?;
-            Ok((name, size.unwrap_or(0)))
+            // A draft may have been renamed since the listing, and a stray may be a broken link.
+            let size = self.disk.size(&path(&format!("{folder}/{name}"))).unwrap_or(0);
+            (name, size)
         };
-        self.list(folder)?.into_iter().map(sized).collect()
+        Ok(self.list(folder)?.into_iter().map(sized).collect())
     }
 }

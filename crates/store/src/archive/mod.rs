@@ -1,24 +1,23 @@
 //! The archive: an object store for what no longer fits a budget, but must not be lost.
 
+pub(crate) mod access;
 mod bad_puts;
 mod bucket;
 mod bucket_answers;
 mod bucket_settings;
-mod census;
-pub(crate) mod doubles;
+pub(crate) mod catalogue;
 mod folder;
 pub(crate) mod name;
 pub(crate) mod ownership;
 pub(crate) mod packs;
 mod patience;
-pub(crate) mod spills;
 mod unreadable;
+pub(crate) mod upload;
 
 use std::io;
 
 pub use bucket::BucketArchive;
 use bytes::Bytes;
-pub use census::Census;
 pub use folder::FolderArchive;
 
 /// Named objects, with `/` between the parts of a name. None is ever deleted. Calls may be slow, but must end.

@@ -1,6 +1,8 @@
-//! The name of a pack, `SECTION/AAAAAA/BBB/FIRST-LAST-SUM`, which says what slots it holds.
+//! The name of a pack, `SECTION/VOLUME/FOLDER/FIRST-LAST-SUM`, which says what slots it holds.
+//!
+//! So the archive describes itself, and the [catalogue](super::catalogue) can be made anew from it.
 
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Hasher, Slot};
@@ -9,6 +11,15 @@ use crate::disk::number_in;
 
 /// How many slots a folder of the archive stands for. No pack has slots of two folders.
 pub(crate) const FOLDER_SLOTS: u64 = 10_000;
+pub(super) const FOLDERS_PER_VOLUME: u64 = 1000;
+/// A volume is a folder of folders. At a hundred batches a second it stands for about a day.
+pub(crate) const VOLUME_SLOTS: u64 = FOLDERS_PER_VOLUME * FOLDER_SLOTS;
+/// The folder of the catalogue's objects.
+pub(super) const CATALOGUE: &str = "catalogue";
+
+pub(crate) fn slots_of_folder(number: u64) -> Range<u64> {
+    number.saturating_mul(FOLDER_SLOTS)..number.saturating_add(1).saturating_mul(FOLDER_SLOTS)
+}
 
 /// Whether `name`, in the archive's `folder`, is that of a folder or pack which belongs there.
 pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
@@ -22,11 +33,11 @@ pub(crate) fn belongs_in(folder: &str, name: &str) -> bool {
 /// The number of the folder at `path`, if that is one for packs.
 pub(super) fn folder_number(path: &str) -> Option<u64> {
     let (outer, inner) = path.split_once('/')?.1.split_once('/')?;
-    Some(u64::from(number_in(outer, 6)?) * 1000 + u64::from(number_in(inner, 3)?))
+    Some(u64::from(number_in(outer, 6)?) * FOLDERS_PER_VOLUME + u64::from(number_in(inner, 3)?))
 }
 
 /// The two kinds of thing in the archive. Both stay for ever.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Section {
     /// Chunks that were pushed out of the chunk store, and restored shares.
     Spilled,
@@ -35,6 +46,8 @@ pub(crate) enum Section {
 }
 
 impl Section {
+    pub const ALL: [Self; 2] = [Self::Spilled, Self::Log];
+
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Spilled => "spilled",
@@ -48,7 +61,12 @@ impl Section {
 
     pub(super) fn folder(self, slot: Slot) -> String {
         let number = slot.0 / FOLDER_SLOTS;
-        format!("{}/{:06}/{:03}", self.name(), number / 1000, number % 1000)
+        format!(
+            "{}/{:06}/{:03}",
+            self.name(),
+            number / FOLDERS_PER_VOLUME,
+            number % FOLDERS_PER_VOLUME
+        )
     }
 
     pub fn path(self, name: PackName) -> String {
@@ -56,8 +74,35 @@ impl Section {
     }
 }
 
-/// The last part of the name.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// Where a pack lies.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct PackPath {
+    pub section: Section,
+    pub name: PackName,
+    /// It is 1, unless the name was taken. A higher number follows the name.
+    pub copy: u32,
+}
+
+impl PackPath {
+    /// Reads a whole path, if it is one under which a pack can have been put.
+    pub fn parse(path: &str) -> Option<Self> {
+        let copy =
+            path.rsplit('/').next()?.split('-').nth(3).map_or(Some(1), |it| it.parse().ok())?;
+        let parsed = Self { section: Section::of(path), name: PackName::parse(path)?, copy };
+        (parsed.to_string() == path).then_some(parsed)
+    }
+}
+
+impl fmt::Display for PackPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.section.path(self.name))?;
+        if self.copy == 1 { Ok(()) } else { write!(f, "-{}", self.copy) }
+    }
+}
+
+/// The last part of the path, without the number of a copy.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "(Slot, Slot, u128)")]
 pub(crate) struct PackName {
     pub first: Slot,
     pub last: Slot,
@@ -65,6 +110,16 @@ pub(crate) struct PackName {
     /// hash, so that a forger cannot match it with other slots. Without, it is a CRC, as earlier releases
     /// had it for all packs.
     sum: u128,
+}
+
+impl TryFrom<(Slot, Slot, u128)> for PackName {
+    type Error = &'static str;
+
+    fn try_from((first, last, sum): (Slot, Slot, u128)) -> Result<Self, Self::Error> {
+        let is_in_one_folder = first <= last && first.0 / FOLDER_SLOTS == last.0 / FOLDER_SLOTS;
+        let fits = is_in_one_folder && last.0 < u64::MAX - FOLDER_SLOTS;
+        fits.then_some(Self { first, last, sum }).ok_or("its slots are not those of a pack")
+    }
 }
 
 impl PackName {
@@ -108,12 +163,10 @@ impl PackName {
     pub fn parse(path: &str) -> Option<Self> {
         let mut parts = path.rsplit('/').next()?.split('-');
         let [first, last] = [parts.next()?, parts.next()?].map(|it| it.parse().ok().map(Slot));
-        let name =
-            Self { first: first?, last: last?, sum: u128::from_str_radix(parts.next()?, 16).ok()? };
+        let sum = u128::from_str_radix(parts.next()?, 16).ok()?;
         let is_number = |copy: &str| copy.parse::<u32>().is_ok();
         let has_no_more = parts.next().is_none_or(is_number) && parts.next().is_none();
-        (has_no_more && name.first <= name.last && name.last.0 / FOLDER_SLOTS == name.folder())
-            .then_some(name)
+        Self::try_from((first?, last?, sum)).ok().filter(|_| has_no_more)
     }
 
     pub fn slots(self) -> Range<u64> {
@@ -135,8 +188,8 @@ fn joined(slots: &[Slot]) -> Vec<u8> {
     slots.iter().flat_map(|slot| slot.0.to_le_bytes()).collect()
 }
 
-impl std::fmt::Display for PackName {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+impl fmt::Display for PackName {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:013}-{:013}-{:08x}", self.first.0, self.last.0, self.sum)
     }
 }

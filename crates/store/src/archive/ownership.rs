@@ -35,7 +35,9 @@ const REMEDY: &str = "give each validator an archive of its own";
 const SAMPLED_PACKS: usize = 3;
 
 /// Gives those of a pack's frames that are not another validator's or cluster's, and says whether any surely is.
-pub(crate) type OwnFrames = Box<dyn Fn(Section, Vec<Frame>) -> (Vec<Frame>, bool) + Send + Sync>;
+/// It is also told whether the pack is known to be just as this node has put it.
+pub(crate) type OwnFrames =
+    Box<dyn Fn(Section, Vec<Frame>, bool) -> (Vec<Frame>, bool) + Send + Sync>;
 
 /// The state of the object `owner`, unless it names somebody else.
 #[derive(PartialEq)]
@@ -68,7 +70,7 @@ impl Ownership {
 
     fn set_harmed(&self, is_harmed: bool) {
         if !self.is_harmed.swap(is_harmed, Relaxed) && is_harmed {
-            self.losses.add(Loss::Unknown);
+            self.losses.add(Loss::ANY_PACK);
         }
     }
 
@@ -137,7 +139,7 @@ impl Ownership {
         for section in [Section::Log, Section::Spilled] {
             for name in first_packs(archive, section.name(), 2)?.iter().take(SAMPLED_PACKS) {
                 let frames = scan(archive, name)?.frames;
-                if frames.len() > (self.own_frames)(section, frames).0.len() {
+                if frames.len() > (self.own_frames)(section, frames, false).0.len() {
                     return Ok(true);
                 }
             }

@@ -11,7 +11,7 @@ use std::{
 
 use rangemap::RangeSet;
 
-use super::name::{FOLDER_SLOTS, PackName, Section, folder_number};
+use super::name::{CATALOGUE, FOLDER_SLOTS, PackName, Section, folder_number};
 use crate::retry::{LONGEST_GAP, Retry};
 
 /// How many tries of a pack must fail before it is passed over. They take about 25 s.
@@ -24,11 +24,17 @@ const MOST: usize = 4096;
 pub(super) enum Kind {
     Pack,
     Folder,
+    /// An object of the catalogue. One that is passed over counts as lost, and is made anew.
+    Catalogue,
 }
 
 impl Kind {
-    fn of(path: &str) -> Self {
-        if PackName::parse(path).is_some() { Self::Pack } else { Self::Folder }
+    pub fn of(path: &str) -> Self {
+        match PackName::parse(path) {
+            _ if path.starts_with(CATALOGUE) => Self::Catalogue,
+            Some(_) => Self::Pack,
+            None => Self::Folder,
+        }
     }
 }
 
@@ -92,15 +98,15 @@ impl Unreadable {
         self.unproven.iter().filter_map(|path| self.paths.get_key_value(path))
     }
 
-    /// Counts a step for the paths of one kind, and gives those to try again. Those that have failed least come first.
-    pub fn due(&mut self, kind: Kind) -> Vec<String> {
-        if kind == Kind::Pack {
+    /// Counts a step for the paths whose kind `matters`, and gives those to try again. Those that have failed least come first.
+    pub fn due(&mut self, matters: impl Fn(Kind) -> bool) -> Vec<String> {
+        if matters(Kind::Pack) {
             self.steps += 1;
             if self.steps.is_multiple_of(LONGEST_GAP) {
                 self.wake_next_passed_over();
             }
         }
-        let of_kind = self.paths.iter_mut().filter(|(path, _)| Kind::of(path) == kind);
+        let of_kind = self.paths.iter_mut().filter(|(path, _)| matters(Kind::of(path)));
         let due = of_kind.filter_map(|(path, failed)| {
             failed.retry.step().then(|| (failed.retry.failures, path.clone()))
         });
@@ -128,14 +134,14 @@ impl Unreadable {
         }
         failed.failures_alone >= TRIES
             && !failed.is_passed_over
-            && PackName::parse(path).is_some()
+            && Kind::of(path) != Kind::Folder
             && !self.unproven.contains(path)
     }
 
     pub fn pass_over(&mut self, path: &str) {
-        if let Some((failed, name)) = self.paths.get_mut(path).zip(PackName::parse(path)) {
+        if let Some(failed) = self.paths.get_mut(path) {
             failed.is_passed_over = true;
-            self.passed_over.insert(name.slots());
+            self.passed_over.extend(PackName::parse(path).map(PackName::slots));
         }
     }
 

@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use tidelog_core::Slot;
 
 use super::{
-    Chunks, FOLDER, Progress, Rounds, Stored, Uploaded,
+    Chunks, FOLDER, Progress, Rounds, Stored,
     fate::{Fate, fates},
 };
 use crate::{
     Result,
-    archive::{name::PackName, packs::Packs},
+    archive::packs::Packs,
     blocks::Blocks,
     format::{Location, Manifest, Series},
     log::WholeLog,
@@ -62,37 +62,36 @@ impl Chunks {
         // that is down should not hold up deleting a quarter of the segment.
         let (to_keep, open) = (self.charge_all(spilled.values().chain(&copied)), copied.len());
         let is_worth_it = to_keep > self.budget.segment_bytes / 4;
-        let names = match is_worth_it.then(|| self.spill(&spilled, packs)) {
-            Some(Ok(names)) => names,
+        let is_spilled = match is_worth_it.then(|| self.spill(&spilled, packs)) {
+            Some(Ok(())) => !spilled.is_empty(),
             Some(Err(error)) if to_keep > held.min(self.budget.segment_bytes) / 4 * 3 => {
                 return Err(error);
             }
             _ => {
                 copied.extend(spilled.values().cloned());
-                Vec::new()
+                false
             }
         };
-        let list = |names: &[PackName]| {
-            packs.spills.add(names)?;
-            let edition = packs.spills.edition();
+        let save_catalogue = || {
+            let edition = packs.catalogue.save()?;
             self.index.lock().progress.edition = edition;
             Ok(())
         };
         let replaced = reserve.lend_to(|| {
-            list(&names)?;
+            is_spilled.then(save_catalogue).transpose()?;
             self.writer.with(|| self.recover(), |series| self.replace(series, segment, &copied))
         });
         match replaced {
             Err(error) if error.is_for_want_of_room() && open == 0 && self.losses.are_durable() => {
-                let names = self.spill(&spilled, packs)?;
-                packs.spills.set_partial_in_place()?;
+                // Until there is room for the disk's catalogue, the archive's alone has these packs.
+                self.spill(&spilled, packs)?;
                 self.delete_in_place(segment)?;
-                list(&names)?;
+                save_catalogue()?;
                 copied.clear();
             }
             replaced => replaced?,
         }
-        *self.uploaded.lock() = Uploaded::default();
+        self.uploaded.lock().clear();
         Ok(self.charge_all(&copied) < held)
     }
 
@@ -146,13 +145,13 @@ impl Chunks {
         }
     }
 
-    /// Returns the packs that hold `chunks`.
-    fn spill(&self, chunks: &BTreeMap<Slot, Stored>, packs: &Packs) -> Result<Vec<PackName>> {
+    fn spill(&self, chunks: &BTreeMap<Slot, Stored>, packs: &Packs) -> Result<()> {
         let (mut uploaded, slots) = (self.uploaded.lock(), Vec::from_iter(chunks.keys().copied()));
-        if uploaded.slots != slots {
-            *uploaded = Uploaded { slots, packs: packs.put_spilled(chunks)? };
+        if *uploaded != slots {
+            packs.put_spilled(chunks)?;
+            *uploaded = slots;
         }
-        Ok(uploaded.packs.clone())
+        Ok(())
     }
 
     /// The last resort on a full disk whose reserve is gone or too small. The manifest's state, which may grow,

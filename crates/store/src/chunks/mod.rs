@@ -25,7 +25,6 @@ use self::{budget::Budget, footprint::Written};
 pub(crate) use self::{footprint::Footprint, stored::Stored};
 use crate::{
     Result, Settings,
-    archive::name::PackName,
     disk::Files,
     format::{Draft, Location, Series, default_if_absent},
     losses::Losses,
@@ -41,7 +40,7 @@ pub(crate) struct Progress {
     released: Slot,
     /// Unused. Those programs noted here how far they had deleted released packs.
     swept: Slot,
-    /// The edition of the [catalogue](crate::archive::spills) that lists all that was evicted.
+    /// The edition of the [catalogue](crate::archive::catalogue) that lists all that was evicted.
     #[serde(deserialize_with = "default_if_absent")]
     edition: u64,
     /// The highest [`Stored::unordered_at`] that it has ever held.
@@ -61,7 +60,8 @@ pub(crate) struct Chunks {
     writer: Writer<Series<Progress>>,
     /// Held throughout an eviction.
     rounds: Mutex<Rounds>,
-    uploaded: Mutex<Uploaded>,
+    /// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
+    uploaded: Mutex<Vec<Slot>>,
 }
 
 /// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
@@ -70,13 +70,6 @@ pub(crate) struct Chunks {
 struct Rounds {
     fruitless: usize,
     blocks: (Option<BlockNumber>, Option<BlockNumber>),
-}
-
-/// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
-#[derive(Default)]
-struct Uploaded {
-    slots: Vec<Slot>,
-    packs: Vec<PackName>,
 }
 
 #[derive(Default)]

@@ -170,7 +170,8 @@ impl WholeLog {
 impl Appender {
     pub fn recover(log: &WholeLog, replay: Replay) -> Result<Self> {
         let segment_bytes = log.settings.segment_bytes_within(log.settings.log_budget);
-        let doubt = || log.losses.add(Loss::Unknown);
+        // Slots may then pass for archived that never were.
+        let doubt = || log.losses.add(Loss::ANY_PACK);
         let mut series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
         let Closed { len, thinned_below, .. } = &mut series.manifest.state;
         if (*len).min(*thinned_below) < log.start() {

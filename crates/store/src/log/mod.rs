@@ -15,7 +15,7 @@ mod row;
 mod state;
 mod survey;
 mod thin;
-mod topics;
+pub(crate) mod topics;
 mod tree;
 mod vouched;
 

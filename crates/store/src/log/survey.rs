@@ -6,27 +6,35 @@ use tidelog_core::Slot;
 use super::WholeLog;
 use crate::{
     Result,
-    archive::name::{FOLDER_SLOTS, Section},
+    archive::{
+        catalogue::Entry,
+        name::{Section, slots_of_folder},
+        packs::Inventory,
+    },
 };
 
 impl WholeLog {
     /// Lists as lost the slots that were moved to this `folder` of the archive, and are not there now.
     pub(crate) fn survey(&self, folder: u64) -> Result<()> {
-        let first = self.start().0.max(folder * FOLDER_SLOTS);
-        let end = self.archived_end(Slot(first), Slot((folder + 1) * FOLDER_SLOTS))?.0;
+        let all = slots_of_folder(folder);
+        let first = self.start().0.max(all.start);
+        let end = self.archived_end(Slot(first), Slot(all.end))?.0;
         if end <= first {
             return Ok(());
         }
-        let names = self.packs.list_afresh(Section::Log, folder)?;
-        let named: RangeSet<_> =
-            names.iter().filter(|it| it.has_no_gaps()).map(|it| it.slots()).collect();
-        // The others may be in a pack of repairs, whose name does not say which slots it has.
-        for slot in named.gaps(&(first..end)).flatten().map(Slot) {
+        let Inventory { present, missing } = self.packs.take_inventory(Section::Log, folder)?;
+        let exact = present.iter().filter(|it| it.is_exact());
+        let mut held = RangeSet::from_iter(exact.flat_map(|it| it.slots.runs()));
+        // A missing pack may have been the second copy beside a bad first one, so only reading tells.
+        missing.iter().flat_map(|it| it.slots.runs()).for_each(|run| held.remove(run));
+        for slot in held.gaps(&(first..end)).flatten().map(Slot) {
             if !self.is_listed(slot) {
                 self.scrub_archived(slot)?;
             }
         }
-        Ok(())
+        let is_made_up = |entry: &&Entry| !entry.slots.iter().any(|slot| self.is_listed(slot));
+        let needless = Vec::from_iter(missing.iter().filter(is_made_up).map(|it| it.path));
+        self.packs.catalogue.strike(&needless)
     }
 
     /// Where the slots of `first..end` begin that are all still on the disk. That is at

@@ -40,6 +40,7 @@ impl WholeLog {
         let segment = self.oldest_closed()?;
         let delete = |thinned_below| {
             self.losses.save()?;
+            self.packs.catalogue.save()?;
             self.write(|appender| appender.delete_first(self, segment, thinned_below))
         };
         let thinned_below = match uploaded.take().filter(|(it, _)| *it == segment) {
@@ -82,7 +83,7 @@ impl WholeLog {
         let thinned_below = self.audit(segment, archived)?;
         if self.files.has_damage(&segment_path(FOLDER, segment)) {
             // It may also have held the repairs of older slots, which the audit does not go back to.
-            self.losses.add(Loss::Unknown);
+            self.losses.add(Loss::ANY_PACK);
         }
         Ok(thinned_below)
     }

@@ -13,16 +13,19 @@
 use std::ops::Range;
 
 use serde::{Serialize, Serializer};
-use tidelog_core::{Slot, TopicOutline, TopicSlot, codec};
+use tidelog_core::{Leaf, Slot, TopicOutline, TopicSlot, codec};
 
 use super::{FOLDER, LogEntry, Row, WholeLog};
-use crate::format::{Draft, segment_path};
+use crate::{
+    disk::Files,
+    format::{Draft, Location, segment_path},
+};
 
 /// The two numbers at the end of a frame.
 type Footer = [[u8; size_of::<u32>()]; 2];
 
 /// What the frame of an entry holds.
-pub(super) struct Outlined<'a>(pub &'a LogEntry);
+pub(crate) struct Outlined<'a>(pub &'a LogEntry);
 
 impl Serialize for Outlined<'_> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -41,24 +44,36 @@ impl WholeLog {
     /// takes the whole entry: the batch has no outline, or is in the archive, or something is wrong with it.
     pub fn topic(&self, slot: Slot, topic: &[u8]) -> Option<(TopicSlot, usize)> {
         let Row { leaf, location, .. } = (slot < self.len()).then(|| self.row(slot).ok()?)??;
-        if let Some(without_payments) = TopicOutline::default().slot(&leaf, topic, |_| None) {
-            return Some((without_payments, 0));
-        }
-        let (path, size) = (segment_path(FOLDER, location.segment), location.size as usize);
-        let mut bytes_read = 0;
-        let mut read = |part: Range<usize>| {
-            let offset = u64::from(location.offset) + part.start as u64;
-            let is_there = part.end <= size && self.is_local(&location);
-            bytes_read += part.len();
-            is_there.then(|| self.files.read(&path, offset, part.len()).ok())?
-        };
-        let end = size.checked_sub(size_of::<Footer>())?;
-        let footer: Footer = codec::decode(&read(end..size)?).ok()?;
-        let [batch_start, length] = footer.map(|number| u32::from_le_bytes(number) as usize);
-        // A frame without an outline ends in bytes that a client has chosen.
-        let start = end.checked_sub(length).filter(|_| length <= TopicOutline::most_bytes(size))?;
-        let outline = TopicOutline::read(batch_start, start..end, &mut read)?;
-        let found = outline.slot(&leaf, topic, read)?;
-        Some((found, bytes_read))
+        let location = Some(location).filter(|it| self.is_local(it));
+        read_topic((&self.files, FOLDER), &leaf, location, topic)
     }
+}
+
+/// Like [`WholeLog::topic`], for the slot of `leaf`, whose frame may be at a `location` in `folder`.
+pub(crate) fn read_topic(
+    (files, folder): (&Files, &str),
+    leaf: &Leaf,
+    location: Option<Location>,
+    topic: &[u8],
+) -> Option<(TopicSlot, usize)> {
+    if let Some(without_payments) = TopicOutline::default().slot(leaf, topic, |_| None) {
+        return Some((without_payments, 0));
+    }
+    let location = location?;
+    let (path, size) = (segment_path(folder, location.segment), location.size as usize);
+    let mut bytes_read = 0;
+    let mut read = |part: Range<usize>| {
+        let offset = u64::from(location.offset) + part.start as u64;
+        let is_there = part.end <= size;
+        bytes_read += part.len();
+        is_there.then(|| files.read(&path, offset, part.len()).ok())?
+    };
+    let end = size.checked_sub(size_of::<Footer>())?;
+    let footer: Footer = codec::decode(&read(end..size)?).ok()?;
+    let [batch_start, length] = footer.map(|number| u32::from_le_bytes(number) as usize);
+    // A frame without an outline ends in bytes that a client has chosen.
+    let start = end.checked_sub(length).filter(|_| length <= TopicOutline::most_bytes(size))?;
+    let outline = TopicOutline::read(batch_start, start..end, &mut read)?;
+    let found = outline.slot(leaf, topic, read)?;
+    Some((found, bytes_read))
 }

@@ -9,10 +9,14 @@ use std::collections::BTreeMap;
 use tidelog_core::{Digest, Slot};
 
 use super::{Archived, Row, WholeLog};
-use crate::{ArchiveKey, Result, archive::name::Section};
+use crate::{
+    ArchiveKey, Result,
+    archive::{name::Section, upload::Upload},
+};
 
-/// A segment has repairs of old slots among its new ones, and a pack is fetched by every reader of a slot between
-/// its first and its last. So a segment is cut at its widest steps: only at a few, since each takes one more put.
+/// A segment has repairs of old slots among its new ones, and without the catalogue a pack is fetched by
+/// every reader of a slot between its first and its last.
+/// So a segment is cut at its widest steps: only at a few, since each takes one more put.
 const MOST_CUTS: usize = 2;
 const WIDEST_UNCUT_STEP: u64 = 16;
 
@@ -20,12 +24,13 @@ impl WholeLog {
     /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
     pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, Archived>) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
-        let (slots, cuts) = (Vec::from_iter(slots), cuts(slots.keys().copied()));
-        slots.chunk_by(|_, (next, _)| !cuts.contains(next)).try_for_each(|run| {
-            let tagged = run.iter().map(|(slot, archived)| (**slot, (archived, tag(archived))));
-            self.packs
-                .put_with_repairs(Section::Log, &tagged.collect(), self.repairs_end())
-                .map(drop)
+        let tagged = slots.iter().map(|(slot, archived)| (*slot, (archived, tag(archived))));
+        self.packs.put(&Upload {
+            section: Section::Log,
+            values: &tagged.collect(),
+            repairs_end: self.repairs_end(),
+            cuts: &cuts(slots.keys().copied()),
+            leaf: |_| None,
         })
     }
 

@@ -73,7 +73,7 @@ fn nor_is_it_uploaded_again() {
         let log = store.log();
         assert_eq!((log.len(), log.download_end()), (Slot(0), Some(Slot(0))), "it has no blocks");
         assert_eq!(retrieve(&store, &history), Vec::from_iter(end.0..100));
-        assert_eq!(store.health().archived_bytes, 0);
+        assert_eq!(store.health().uploaded_bytes, 0);
         assert_complete(&machine, &history);
         assert_eq!(machine.fsck().damaged_files, [""; 0]);
     }

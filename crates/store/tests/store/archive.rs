@@ -119,7 +119,7 @@ fn a_whole_life_is_archived_in_s3_and_a_dead_server_raises_the_alarm() {
     workload.assert_kept(&open(), workload.len());
     let inspection = fsck(disk.clone(), bucket.clone(), settings, |_, _| ()).unwrap();
     assert!(inspection.is_clean() && inspection.thinned_slots > 0, "{inspection:?}");
-    assert_eq!(bucket.list("").unwrap(), ["log", "owner", "spilled"]);
+    assert_eq!(bucket.list("").unwrap(), ["catalogue", "log", "owner", "spilled"]);
     assert_eq!(bucket.get("missing").unwrap(), None);
 
     drop(server);

@@ -179,7 +179,7 @@ fn a_validator_that_thins_gives_the_cue_only_when_it_can_serve_every_chunk() {
 
 #[test]
 fn a_validator_that_only_votes_gives_the_cue_only_when_it_can_serve_every_chunk() {
-    walk(Role::OnlyVotes, &clean(), &["archive/spilled/", "spilled/0"]);
+    walk(Role::OnlyVotes, &clean(), &["archive/spilled/", "catalogue/root"]);
 }
 
 #[test]
@@ -317,7 +317,7 @@ fn a_power_cut_at_any_write_of_a_restoration_does_not_falsify_the_cue() {
     let (history, mut failures) = (partly_unclean(), Vec::new());
     for role in [Role::Thins, Role::OnlyVotes] {
         let (aged, _) = aged(role, &history);
-        for folder in ["archive/", "chunks/", "log/", "losses/", "spilled/"] {
+        for folder in ["archive/", "chunks/", "log/", "losses/", "catalogue/"] {
             let harmed = aged.snapshot();
             aged.files_in(folder).iter().for_each(|path| inflict(&harmed, path, &Harm::Deleted));
             for cut in 0.. {
@@ -354,17 +354,17 @@ fn a_catalogue_that_is_put_back_does_not_hide_what_the_archive_has_lost() {
     let mut validator = Validator::start(&machine, &history, role, BLOCKS);
     (0..BLOCKS).for_each(|_| validator.take_part_in_a_block());
     drop(validator);
-    for notes in ["spilled/0", "spilled/"] {
+    for put_back_too in [&["catalogue/", "archive/"][..], &["archive/"]] {
         let machine = machine.snapshot();
-        put_back(&machine, &backup, &[notes, "archive/"]);
-        assert!(machine.fsck().has_losses(), "{notes}");
+        put_back(&machine, &backup, put_back_too);
+        assert!(machine.fsck().has_losses(), "{put_back_too:?}");
         await_the_cue(Validator::start(&machine, &history, role, 2 * BLOCKS)).unwrap();
     }
 }
 
-/// An eviction that is tried again finds its pack in the note, of which the index has not heard.
+/// An eviction that is tried again finds its pack in the catalogue, which the disk may not have yet.
 #[test]
-fn nor_does_a_note_that_is_put_back_after_an_eviction_was_tried_twice() {
+fn a_catalogue_that_is_put_back_hides_no_eviction_that_was_tried_twice() {
     let (history, role) = (clean(), Role::OnlyVotes);
     let (backup, _) = aged(role, &history);
     let spill = |failing_sync: Option<u64>| {
@@ -383,7 +383,7 @@ fn nor_does_a_note_that_is_put_back_after_an_eviction_was_tried_twice() {
     };
     for failing_sync in 0..spill(None).1 {
         let (machine, _, decided) = spill(Some(failing_sync));
-        put_back(&machine, &backup, &["spilled/0", "archive/"]);
+        put_back(&machine, &backup, &["catalogue/", "archive/"]);
         let validator = Validator::start(&machine, &history, role, decided);
         assert_eq!(await_the_cue(validator), Ok(()), "sync {failing_sync} failed");
     }

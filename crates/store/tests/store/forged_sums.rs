@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidelog_core::{Slot, codec};
-use tidelog_store::{Disk, Settings};
+use tidelog_store::Settings;
 
 use crate::{
     forgery::forge_pack,
@@ -87,7 +87,7 @@ fn spilled_earlier() -> (Machine, String) {
     let old_path = format!("{}-{:08x}", path.rsplit_once('-').unwrap().0, crc(&slots));
     forge_pack(&machine, (&path, &old_path), |_| ());
     // The catalogue is then made anew from the archive's names.
-    machine.files_in("spilled/").iter().for_each(|path| machine.disk.remove(path).unwrap());
+    machine.lose_the_catalogue();
     tidy(&machine.open()).unwrap();
     (machine, old_path)
 }

@@ -54,7 +54,8 @@ fn any_number_in_any_frame_can_be_zero_or_huge() {
     let is_last = |folder: &&str| aged.files_in(folder).pop();
     let segments = ["own/0", "chunks/0", "blocks/0", "log/0", "archive/log", "archive/spilled"];
     let notes = aged.disk.files().into_keys().filter(|path| path.ends_with("manifest"));
-    for path in segments.iter().filter_map(is_last).chain(notes).chain(["safety/journal".into()]) {
+    let others = ["safety/journal", "catalogue/root"].map(String::from);
+    for path in segments.iter().filter_map(is_last).chain(notes).chain(others) {
         let file = aged.disk.read(&path, 0, usize::MAX).unwrap();
         let name = path.strip_prefix("archive/").unwrap_or(&path);
         let (at, payload) = frames(&file)[0];

@@ -426,7 +426,7 @@ fn a_segment_is_not_uploaded_again_while_there_is_no_room_to_delete_it() {
     machine.disk.set_full(true);
     let uploaded = || {
         (0..20).for_each(|_| drop(archive_step(&store)));
-        store.health().archived_bytes
+        store.health().uploaded_bytes
     };
     let once = uploaded();
     assert!(once > 0);

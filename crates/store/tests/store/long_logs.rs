@@ -27,7 +27,7 @@ const STEPS_A_MINUTE: usize = 600;
 const MOST_STEPS: usize = 10_000;
 
 /// These tests need many slots and no blocks, so all have the same batch.
-fn entries(slots: Range<u64>) -> Vec<LogEntry> {
+pub fn entries(slots: Range<u64>) -> Vec<LogEntry> {
     let entry = History::of(1, 1).entry(0);
     let at = |slot| LogEntry { leaf: Leaf { slot: Slot(slot), ..entry.leaf }, ..entry.clone() };
     slots.map(at).collect()
@@ -68,23 +68,23 @@ fn with_many_folders() -> Machine {
     MACHINE.snapshot()
 }
 
-fn step(store: &Store) {
+pub fn step(store: &Store) {
     for kind in [Maintenance::Archive, Maintenance::UnreadablePacks] {
         store.maintain(kind).unwrap();
     }
 }
 
-fn gives_cue(store: &Store) -> bool {
+pub fn gives_cue(store: &Store) -> bool {
     let health = store.health();
     !health.is_in_first_pass && !health.has_failed_reads && is_sound(store)
 }
 
-fn has_found_loss(store: &Store) -> bool {
+pub fn has_found_loss(store: &Store) -> bool {
     store.log().first_damaged().is_some()
 }
 
 /// How many steps it takes until `is_done`.
-fn steps_until(store: &Store, is_done: impl Fn(&Store) -> bool) -> usize {
+pub fn steps_until(store: &Store, is_done: impl Fn(&Store) -> bool) -> usize {
     let steps = (0..MOST_STEPS).take_while(|_| !is_done(store)).map(|_| step(store)).count();
     assert!(is_done(store), "{:?}", store.health());
     steps
@@ -98,12 +98,12 @@ fn finds_loss_before_the_cue(machine: &Machine) -> bool {
     has_found_loss(&store)
 }
 
-fn damage(machine: &Machine, path: &str) {
+pub fn damage(machine: &Machine, path: &str) {
     machine.disk.flip_bit(path, 8 * (machine.disk.size(path).unwrap() / 2));
     machine.disk.sync(path).unwrap();
 }
 
-fn leave_fsck_note(machine: &Machine) {
+pub fn leave_fsck_note(machine: &Machine) {
     machine.disk.truncate(FSCK_NOTE, 0).unwrap();
     machine.disk.sync(FSCK_NOTE).unwrap();
     machine.disk.sync_folder("").unwrap();

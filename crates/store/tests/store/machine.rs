@@ -86,6 +86,14 @@ impl Machine {
         self.files_in(folder).iter().map(|path| self.disk.size(path).unwrap()).sum()
     }
 
+    /// Deletes both roots, so that only the names of the packs say what the archive holds.
+    pub fn lose_the_catalogue(&self) {
+        for folder in ["catalogue", "archive/catalogue"] {
+            self.disk.remove(&format!("{folder}/root")).unwrap();
+            self.disk.sync_folder(folder).unwrap();
+        }
+    }
+
     /// Flips a bit in every copy of `bytes` in the files of `folder`.
     pub fn corrupt(&self, folder: &str, bytes: &[u8]) {
         let mut found = false;
@@ -221,7 +229,8 @@ impl Archive for FickleArchive {
 
     fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
         let is_refused = self.refused.lock().unwrap().iter().any(|it| it == name);
-        if is_refused || self.refuses_packs.load(Relaxed) && name.contains('/') {
+        let is_pack = name.starts_with("log/") || name.starts_with("spilled/");
+        if is_refused || self.refuses_packs.load(Relaxed) && is_pack {
             self.refusals.fetch_add(1, Relaxed);
             return Err(io::ErrorKind::PermissionDenied.into());
         }

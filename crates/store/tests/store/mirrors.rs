@@ -18,7 +18,7 @@ fn mirror(first_slot: Slot) -> Machine {
 
 #[test]
 fn damage_that_would_cost_a_validator_its_votes_is_reported_only_until_it_is_mended() {
-    for path in ["losses/list", "spilled/index"] {
+    for path in ["losses/list", "catalogue/root"] {
         let machine = mirror(Slot(0));
         drop(machine.open());
         machine.disk.truncate(path, 0).unwrap();

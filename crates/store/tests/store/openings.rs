@@ -10,8 +10,14 @@ use crate::{
     workload::Workload,
 };
 
-const NOTES: [&str; 6] =
-    ["owner", "losses/list", "spilled/index", "own/manifest", "chunks/manifest", "blocks/manifest"];
+const NOTES: [&str; 6] = [
+    "owner",
+    "losses/list",
+    "catalogue/root",
+    "own/manifest",
+    "chunks/manifest",
+    "blocks/manifest",
+];
 /// A bit in each of a file's two marks.
 const MARKS: [u64; 2] = [8 * 17, 8 * 39];
 

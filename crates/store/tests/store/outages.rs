@@ -96,7 +96,7 @@ fn upload_once_and_go_on_with(room: Option<u64>) {
     bucket.archive.set_down(false);
     let uploaded = || {
         (0..20).for_each(|_| drop(store.maintain(Maintenance::Chunks)));
-        store.health().archived_bytes
+        store.health().uploaded_bytes
     };
     let once = uploaded();
     assert!(once > 0 && uploaded() == once);

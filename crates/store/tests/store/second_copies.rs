@@ -78,9 +78,9 @@ fn repairs_stay_on_the_disk_until_their_pack_has_been_read() {
         grow(&mut validator);
         assert!(!validator.store.log().needs_archive(Slot(0)));
         assert!(!validator.gives_the_cue() && names(&validator, &second));
-        let archived = validator.store.health().archived_bytes;
+        let archived = validator.store.health().uploaded_bytes;
         steps(&mut validator, STEPS_TO_SCRUB);
-        assert_eq!(validator.store.health().archived_bytes, archived);
+        assert_eq!(validator.store.health().uploaded_bytes, archived);
 
         machine.archive.set_refusing(&[pack]);
         steps(&mut validator, STEPS_TO_RETRY);
@@ -140,9 +140,9 @@ fn a_pack_that_keeps_coming_back_wrong_is_not_put_at_every_step() {
     steps(&mut validator, STEPS_TO_SCRUB);
     step_to_the_cue(&mut validator);
     grow(&mut validator);
-    let before = validator.store.health().archived_bytes;
+    let before = validator.store.health().uploaded_bytes;
     steps(&mut validator, 100);
-    let put = validator.store.health().archived_bytes - before;
+    let put = validator.store.health().uploaded_bytes - before;
     assert!(put < 20 * machine.disk.size(&pack).unwrap(), "it has put {put} bytes");
     for _ in 0..STEPS_TO_SCRUB {
         validator.step();

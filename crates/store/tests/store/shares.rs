@@ -111,7 +111,7 @@ fn an_old_catalogue_does_not_hide_the_loss_of_restored_shares() {
     assert!(!machine.fsck().has_losses());
     for (old, whose) in [(backup, "its own"), (earlier_disk, "an earlier disk's")] {
         let machine = machine.snapshot();
-        put_back(&machine, &old, &["spilled/", "archive/"]);
+        put_back(&machine, &old, &["catalogue/", "archive/"]);
         assert!(machine.fsck().has_losses(), "{whose}");
         assert_eq!(machine.open().chunk_losses(), 1, "{whose}");
     }
@@ -128,7 +128,7 @@ fn a_start_raises_a_catalogue_whose_edition_is_from_before_its_restoration() {
     store.maintain(Maintenance::Shares).unwrap();
     drop(store);
     assert_eq!(machine.open().chunk_losses(), 0);
-    put_back(&machine, &earlier_disk, &["spilled/", "archive/"]);
+    put_back(&machine, &earlier_disk, &["catalogue/", "archive/"]);
     assert_eq!(machine.open().chunk_losses(), 1);
 }
 
@@ -136,6 +136,12 @@ fn a_start_raises_a_catalogue_whose_edition_is_from_before_its_restoration() {
 fn a_request_for_a_gap_in_a_pack_reads_no_block_of_its_other_slots() {
     let long_packs = Settings { chunk_budget: 1_600_000, segment_bytes: 200_000, ..settings() };
     let (machine, store, history) = spilled_with(long_packs, 30 * BLOCKS, Some(1));
+    // The catalogue knows the gap, unless it has only found the pack.
+    assert_eq!(store.archive_place(Slot(1)).unwrap().packs.len(), 0);
+    drop(store);
+    machine.lose_the_catalogue();
+    let store = machine.open();
+    tidy(&store).unwrap();
     let mut late = history.slots[1].header;
     // The chunk store has that chunk by now, and is passed by only for another header.
     late.length += 1;

@@ -23,7 +23,7 @@ const JOURNAL: &str = "safety/journal";
 const NOTES: [&str; 7] = [
     "owner",
     "losses/list",
-    "spilled/index",
+    "catalogue/root",
     "own/manifest",
     "chunks/manifest",
     "blocks/manifest",

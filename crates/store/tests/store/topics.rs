@@ -10,14 +10,14 @@ use crate::history::{ME, settings};
 use crate::machine::Machine;
 
 /// A batch with a payment of `bytes` for each list of topics, and a plain transaction.
-fn batch(topics: impl Iterator<Item = Vec<String>>, bytes: usize) -> Batch {
+pub fn batch(topics: impl Iterator<Item = Vec<String>>, bytes: usize) -> Batch {
     let payment = |(key, topics): (u32, _)| {
         Envelope::payment(&key.to_be_bytes(), topics, &vec![7; bytes]).unwrap().bytes().clone()
     };
     Batch::of((0..).zip(topics).map(payment).chain(["plain".into()])).unwrap()
 }
 
-fn entry(slot: u64, batch: &Batch) -> LogEntry {
+pub fn entry(slot: u64, batch: &Batch) -> LogEntry {
     let header = Header::opening(ME, Generation(1));
     let leaf = Leaf::new(
         Slot(slot),
@@ -35,7 +35,7 @@ fn entry(slot: u64, batch: &Batch) -> LogEntry {
     LogEntry { leaf, recoding: None, header, bytes, chunks, outline }
 }
 
-fn expected(entry: &LogEntry, batch: &Batch, topic: &str) -> TopicSlot {
+pub fn expected(entry: &LogEntry, batch: &Batch, topic: &str) -> TopicSlot {
     TopicSlot::new(
         &entry.leaf,
         &TopicIndex::of(batch, SlotKind::Counted(Account(0)), SlotTime::Unknown),

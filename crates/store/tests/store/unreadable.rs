@@ -71,6 +71,7 @@ fn an_unreadable_pack_does_not_hide_a_second_copy() {
     let path = "archive/log/000000/000/0000000000000-0000000000000-00000000";
     machine.disk.write(path, 0, b"the first copy").unwrap();
     spoil(&machine, path);
+    machine.lose_the_catalogue();
 
     let mut validator = Validator::start(&machine, &history, Role::Thins, BLOCKS);
     assert!(!ask_for_all_chunks(&validator, &history));
@@ -105,7 +106,6 @@ fn chunks_and_rows_that_stay_unreadable_withhold_the_cue_until_they_are_read() {
     let history = history();
     for (role, folder) in [
         (Role::OnlyVotes, "chunks/0"),
-        (Role::OnlyVotes, "spilled/0"),
         (Role::OnlyVotes, "blocks/index"),
         (Role::Thins, "log/index"),
         (Role::Thins, "log/tree"),
@@ -180,9 +180,9 @@ fn an_archive_that_gives_back_no_pack_does_not_have_the_log_downloaded_without_e
     let mut validator = rested(&machine, &history, Role::Thins);
     machine.archive.set_refusing_packs(true);
     steps(&mut validator, 10 * STEPS_TO_SCRUB);
-    let archived = validator.store.health().archived_bytes;
+    let archived = validator.store.health().uploaded_bytes;
     steps(&mut validator, 10 * STEPS_TO_SCRUB);
-    assert_eq!(validator.store.health().archived_bytes, archived);
+    assert_eq!(validator.store.health().uploaded_bytes, archived);
     assert!(!validator.gives_the_cue() && names(&validator, "log/"));
 
     machine.archive.set_refusing_packs(false);

@@ -1,14 +1,18 @@
-//! A folder from the release before the list of losses.
+//! Folders from the releases before the list of losses, and before the catalogue.
 
 use std::collections::BTreeMap;
 
-use tidelog_core::Slot;
+use serde::Serialize;
+use tidelog_core::{Slot, codec};
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::{
+    cue::{BLOCKS, aged, await_the_cue},
     faults::resume,
     forgery::forge_pack,
+    history::History,
     machine::{Machine, produce, tidy},
+    validator::{Role, Validator},
     workload::Workload,
 };
 
@@ -71,8 +75,7 @@ fn machine_with_unlisted_losses(seed: u64) -> Machine {
     let machine = old_machine(seed);
     forge_pack(&machine, ("spilled/packs", "spilled/packs"), |copies| {
         let (released, _): (Slot, Vec<(Slot, String)>) = postcard::from_bytes(&copies[0]).unwrap();
-        copies
-            .fill(tidelog_core::codec::encode(&(released, Vec::<(Slot, String)>::new())).to_vec());
+        copies.fill(codec::encode(&(released, Vec::<(Slot, String)>::new())).to_vec());
     });
     machine.files_in("archive/spilled").iter().for_each(|path| machine.disk.remove(path).unwrap());
     machine.disk.sync("spilled/packs").unwrap();
@@ -117,7 +120,36 @@ fn all_its_chunks_are_in_doubt_if_it_cannot_tell_how_far_they_went() {
     assert!(machine.open().chunk_losses() > 0);
 }
 
-/// They left a catalogue without its last field, and no trace of the old list.
+/// Writes a note with good checksums, as an earlier release would have.
+fn write_note(machine: &Machine, path: &str, value: &impl Serialize) {
+    machine.disk.truncate(path, 0).unwrap();
+    machine.disk.write(path, 0, &machine.disk.read("losses/list", 0, usize::MAX).unwrap()).unwrap();
+    forge_pack(machine, (path, path), |copies| copies.fill(codec::encode(value).to_vec()));
+    machine.disk.sync(path).unwrap();
+    machine.disk.sync_folder(path.rsplit_once('/').unwrap().0).unwrap();
+}
+
+/// Higher than any edition that these tests reach by themselves.
+const EDITION: u64 = 1000;
+
+/// Puts the notes of c7995528 in the place of the catalogue. `rest` ends their index.
+fn write_notes_of_c7995528(machine: &Machine, rest: impl Serialize) {
+    let name = |path: &String| {
+        let parts = Vec::from_iter(path.rsplit('/').next().unwrap().split('-'));
+        let [first, last] = [parts[0], parts[1]].map(|it| it.parse::<u64>().unwrap());
+        (first, last, u128::from_str_radix(parts[2], 16).unwrap())
+    };
+    let names = Vec::from_iter(machine.files_in("archive/spilled/").iter().map(name));
+    write_note(machine, "spilled/000000000", &(EDITION, names));
+    let (released, folders, is_partial) = (Slot(0), BTreeMap::from([(0_u64, EDITION)]), false);
+    write_note(machine, "spilled/index", &(released, EDITION, folders, is_partial, rest));
+    for path in [machine.files_in("catalogue/"), machine.files_in("archive/catalogue/")].concat() {
+        machine.disk.remove(&path).unwrap();
+        machine.disk.sync_folder(path.rsplit_once('/').unwrap().0).unwrap();
+    }
+}
+
+/// They left an index without its last field, and no trace of the old list.
 #[test]
 fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
     let machine = machine_with_unlisted_losses(0);
@@ -132,12 +164,61 @@ fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
     forget_losses();
     assert_eq!(machine.open().health().lost_shares, 0);
 
-    forge_pack(&machine, ("spilled/index", "spilled/index"), |copies| {
-        copies.iter_mut().for_each(|copy| assert_eq!(copy.pop(), Some(1)));
-    });
+    write_notes_of_c7995528(&machine, ());
     let store = machine.open();
     tidy(&store).unwrap();
     assert!(store.health().lost_shares > 0 && store.chunk_losses() == 0);
+}
+
+fn voter_of_c7995528(history: &History) -> Machine {
+    let (machine, _) = aged(Role::OnlyVotes, history);
+    write_notes_of_c7995528(&machine, true);
+    machine
+}
+
+#[test]
+fn the_notes_of_c7995528_still_show_a_lost_pack_wherever_the_power_fails_in_its_upgrade() {
+    let history = History::of(BLOCKS + 1, 300);
+    let sound = voter_of_c7995528(&history);
+    let harmed = sound.snapshot();
+    harmed.disk.remove(&harmed.files_in("archive/spilled/")[1]).unwrap();
+    harmed.disk.sync_folder("archive/spilled/000000/000").unwrap();
+    for (old, is_harmed) in [(sound, false), (harmed, true)] {
+        for cut in 0.. {
+            let machine = old.snapshot();
+            let before = machine.disk.changes();
+            machine.disk.cut_power_after(cut);
+            machine.try_open().and_then(|(store, _)| tidy(&store)).ok();
+            let has_ended = machine.disk.changes() < before + cut;
+            machine.disk.power_cut();
+
+            assert_eq!(machine.fsck().has_losses(), is_harmed, "write {cut}");
+            let validator = Validator::start(&machine, &history, Role::OnlyVotes, BLOCKS);
+            assert_eq!(validator.store.chunk_losses(), 0, "write {cut}");
+            assert_eq!(await_the_cue(validator), Ok(()), "write {cut}");
+            assert_eq!(machine.files_in("spilled/"), [""; 0]);
+            if has_ended {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_note_of_c7995528_that_is_lost_or_old_leaves_all_chunks_in_doubt() {
+    let old = voter_of_c7995528(&History::of(BLOCKS + 1, 300));
+    let harms: [fn(&Machine); 5] = [
+        |it| it.disk.remove("spilled/000000000").unwrap(),
+        |it| it.disk.remove("spilled/index").unwrap(),
+        |it| it.disk.truncate("spilled/index", 0).unwrap(),
+        |it| write_note(it, "spilled/000000000", &(EDITION - 1, Vec::<()>::new())),
+        |it| write_note(it, "spilled/index", &(Slot(0), 0_u64, Vec::<()>::new(), false, true)),
+    ];
+    for (which, harm) in harms.into_iter().enumerate() {
+        let machine = old.snapshot();
+        harm(&machine);
+        assert!(machine.open().chunk_losses() > 0, "harm {which}");
+    }
 }
 
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.

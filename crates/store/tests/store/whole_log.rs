@@ -1,7 +1,7 @@
 //! The whole log: its tree, its budget, and repair.
 
 use tidelog_core::{BlockNumber, Leaf, Slot};
-use tidelog_store::{Census, Disk, Error, Held, LogEntry, Retention, Settings, Store};
+use tidelog_store::{Disk, Error, Held, LogEntry, Retention, Settings, Store};
 
 use crate::{
     history::{History, decide, settings},
@@ -205,15 +205,17 @@ fn the_size_of_the_archive_outlasts_a_restart() {
     let packs = machine.bytes_in("archive/log") + machine.bytes_in("archive/spilled");
     assert!(packs > 0);
     machine.disk.write("archive/log/000000/000/stray", 0, b"no pack").unwrap();
-    let (store, mut census) = (machine.open(), Census::new(machine.archive.clone()));
-    while census.bytes().is_none() {
-        machine.archive.set_down(true);
-        census.step().unwrap_err();
-        machine.archive.set_down(false);
-        census.step().unwrap();
+    machine.archive.set_down(true);
+    assert_eq!(machine.open().health().archived_bytes, packs);
+
+    machine.archive.set_down(false);
+    for lost in [&["catalogue/root"][..], &["catalogue/root", "archive/catalogue/root"]] {
+        let machine = machine.snapshot();
+        lost.iter().for_each(|path| machine.disk.remove(path).unwrap());
+        let store = machine.open();
+        tidy(&store).unwrap();
+        assert_eq!(store.health().archived_bytes, packs, "without {lost:?}");
     }
-    store.learn_archive_size(census.bytes().unwrap());
-    assert_eq!(store.health().archived_bytes, packs);
 }
 
 #[test]

@@ -1,0 +1,197 @@
+//! The store of a mirror's shard: scattered slots, which arrive in any order (rule U8).
+//!
+//! It has the whole log's frames, packs and catalogue, but no row for each slot of the log, since
+//! that would repeat the whole index at every shard. The slots on the disk are [indexed](local) in
+//! memory, and the catalogue lists the others with their leaves.
+//!
+//! A shard owes nothing to anybody, since validators can rebuild each of its slots. So a slot that
+//! turns out damaged is simply no longer held, and [`ShardStore::losses`] rises.
+
+mod local;
+mod remote;
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use parking_lot::Mutex;
+use tidelog_core::{Leaf, Sizes, Slot, TopicSlot};
+
+use self::{local::Local, remote::Remote};
+use crate::{
+    Archive, Disk, Error, Health, LogEntry, Opening, Result,
+    archive::{name::Section, packs::Packs},
+    disk::Files,
+    foreign::own_frames,
+    losses::Losses,
+    reserve::Reserve,
+};
+
+/// Everything that a shard keeps. All methods block, and any thread may call them. Readers wait for
+/// no write.
+pub struct ShardStore {
+    files: Files,
+    losses: Arc<Losses>,
+    local: Local,
+    remote: Remote,
+    reserve: Reserve,
+    /// Held throughout a step of maintenance. It has the segment that is in the archive, and that
+    /// there was no room to delete.
+    uploaded: Mutex<Option<u32>>,
+    /// The free bytes of the disk at the last look.
+    room: AtomicU64,
+}
+
+impl ShardStore {
+    /// Opens the store, whatever state it is in. That reads its newest segment and the indexes of
+    /// the others on the disk, and does not contact the archive.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        opening: impl Into<Opening>,
+    ) -> Result<Self> {
+        let Opening { settings, sizes } = opening.into();
+        let (files, key) = (Files::new(disk), settings.archive_key.ok_or(Error::NoArchiveKey)?);
+        settings.owner().claim(&files)?;
+        let reserve = Reserve::give_up(&files)?;
+        let losses = Arc::new(Losses::open(&files)?);
+        losses.learn_sizes(&sizes);
+        let own_frames = own_frames(settings, None, losses.clone());
+        let packs = Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?;
+        let (local, remote) = (Local::open(&files, &settings)?, Remote::new(packs, key));
+        let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());
+        Ok(Self { files, losses, local, remote, reserve, uploaded, room })
+    }
+
+    /// Makes slots of one `epoch` durable, with one sync. A slot that it has already is replaced.
+    /// After an error the same call can be repeated.
+    pub fn put(&self, epoch: u64, entries: &[LogEntry]) -> Result<()> {
+        self.local.put(epoch, entries)
+    }
+
+    /// The entry of `slot`, unless it is not held or turns out damaged. An old one comes from the
+    /// archive, and then lacks the chunks by which an unclean batch was judged.
+    pub fn read(&self, slot: Slot) -> Result<Option<LogEntry>> {
+        self.local.read(slot)?.map_or_else(|| self.remote.read(slot), |entry| Ok(Some(entry)))
+    }
+
+    /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time.
+    pub fn needs_archive(&self, slot: Slot) -> bool {
+        self.local.find(slot).is_none()
+    }
+
+    /// Like [`WholeLog::topic`](crate::WholeLog::topic).
+    pub fn topic(&self, slot: Slot, topic: &[u8]) -> Option<(TopicSlot, usize)> {
+        self.local.topic(slot, topic)
+    }
+
+    /// The leaf of `slot`, if it is held.
+    pub fn leaf(&self, slot: Slot) -> Result<Option<Leaf>> {
+        match self.local.find(slot) {
+            Some((leaf, _)) => Ok(Some(leaf)),
+            None => Ok(self.leaves(slot..slot.next(), 1)?.pop()),
+        }
+    }
+
+    /// The leaves of the first of `slots` that it holds, rising, and at `most` so many. It reads no
+    /// batch, and asks the archive only for the catalogue's pages, which have 300 leaves each.
+    pub fn leaves(&self, slots: Range<Slot>, most: usize) -> Result<Vec<Leaf>> {
+        // The disk comes first, since a slot leaves it only after the catalogue has listed it.
+        let mut leaves = BTreeMap::from_iter(self.local.leaves(&slots, most));
+        self.remote.add_leaves(&mut leaves, &slots, most)?;
+        Ok(leaves.into_values().take(most).collect())
+    }
+
+    /// No slot from this one on is held. It waits for nothing, so after the loss of the disk it is
+    /// too low until the archive has answered.
+    pub fn end(&self) -> Slot {
+        self.local.end().max(self.remote.packs.catalogue.end(Section::Log))
+    }
+
+    /// How often since the opening its slots have changed other than by [`Self::put`]: some were
+    /// found lost, or were found again in the archive. [`Self::leaves`] then says what it has.
+    pub fn losses(&self) -> u64 {
+        self.local.losses() + self.remote.losses()
+    }
+
+    /// Takes the codes of the slots, which it needs to verify a pack that is not as it was put.
+    pub fn learn_sizes(&self, sizes: &Sizes) {
+        self.losses.learn_sizes(sizes);
+        self.remote.packs.forget_contents();
+    }
+
+    /// Whether it is within its budget. If not, downloads should wait for maintenance.
+    pub fn has_room(&self) -> bool {
+        self.local.has_room()
+    }
+
+    /// Has the archive name its owner now, rather than before its first pack. Fails if it is another's.
+    pub fn claim_archive(&self) -> Result<()> {
+        self.remote.packs.access.claim()
+    }
+
+    /// The figures for `status` and the metrics. Waits for no disk.
+    pub fn health(&self) -> Health {
+        Health {
+            log_bytes: self.local.bytes(),
+            free_bytes: self.room.load(SeqCst),
+            archived_bytes: self.remote.packs.catalogue.bytes(),
+            uploaded_bytes: self.remote.packs.uploaded(),
+            has_failed_reads: self.files.failed_reads.is_in_doubt()
+                || self.remote.packs.access.has_failed_reads(),
+            archive_alarm: self.remote.packs.access.alarm(),
+            read_alarm: self.files.failed_reads.alarm(),
+            damaged_files: self.files.some_damaged(),
+            ..Health::default()
+        }
+    }
+
+    /// Does a bounded piece of maintenance, and says whether to call again at once rather than after
+    /// a pause of some 100 ms. An error loses nothing, and the next call tries again. Trouble with
+    /// the archive is no error, but an alarm in [`Self::health`].
+    pub fn maintain(&self) -> Result<bool> {
+        let mut uploaded = self.uploaded.lock();
+        let Packs { access, catalogue, .. } = &self.remote.packs;
+        self.files.probe();
+        self.reserve.grow(self.local.bytes());
+        self.room.store(self.files.room().unwrap_or(0), SeqCst);
+        access.probe(self.local.is_crowded());
+        let moved = Error::unless_of_archive(self.move_oldest(&mut uploaded));
+        // Each of these tries may hang, and downloads must not wait for that.
+        let retried = !self.local.is_crowded() && access.retry_unreadable_packs();
+        let walked = Error::unless_of_archive(catalogue.walk_on());
+        let looked = Error::unless_of_archive(self.remote.look().map(|()| false));
+        // Whatever would have a validator search its stores has a shard list its folders anew.
+        if let Some(search) = self.losses.search_wanted() {
+            self.losses.searched(search);
+            self.losses.hand_over(u64::MAX);
+            self.remote.doubt();
+        }
+        Error::unless_of_archive(catalogue.publish().map(|()| false))?;
+        catalogue.save()?;
+        self.losses.save()?;
+        Ok(moved? | retried | walked? | looked?)
+    }
+
+    /// Moves the oldest segment to the archive if the disk is crowded, and says whether it did.
+    fn move_oldest(&self, uploaded: &mut Option<u32>) -> Result<bool> {
+        if !self.local.is_crowded() {
+            return Ok(false);
+        }
+        let (segment, epoch_starts) = self.reserve.lend_to(|| self.local.oldest_closed())?;
+        if *uploaded != Some(segment) {
+            self.remote.put(self.local.entries_of(segment)?, &epoch_starts)?;
+            *uploaded = Some(segment);
+        }
+        self.reserve.lend_to(|| {
+            self.remote.packs.catalogue.save()?;
+            self.local.delete_first(segment)
+        })?;
+        Ok(true)
+    }
+}

@@ -1,0 +1,172 @@
+//! A shard's slots in its archive: moving them there, reading them, and missing them.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+};
+
+use parking_lot::Mutex;
+use tidelog_core::{Digest, Leaf, Slot};
+
+use crate::{
+    ArchiveKey, LogEntry, Result,
+    archive::{
+        catalogue::{Entry, SlotSet},
+        name::{FOLDER_SLOTS, Section},
+        packs::Packs,
+        upload::Upload,
+    },
+    log::Archived,
+};
+
+/// How many steps pass between two listings of the archive. With a step every 100 ms that is 10 s.
+const STEPS_BETWEEN_LOOKS: u32 = 100;
+
+/// A slot as the archive has it, with the tag that vouches for its verdict (rule S10).
+type Tagged = (Archived, Option<Digest>);
+
+/// How far the listing of the archive's folders has come.
+#[derive(Default)]
+struct Round {
+    /// The folders from this one on have had their turn, unless a round is to begin.
+    listed_from: Option<u64>,
+    steps_to_wait: u32,
+}
+
+pub(super) struct Remote {
+    pub packs: Packs,
+    key: ArchiveKey,
+    round: Mutex<Round>,
+    losses: AtomicU64,
+}
+
+impl Remote {
+    pub fn new(packs: Packs, key: ArchiveKey) -> Self {
+        Self { packs, key, round: Mutex::default(), losses: AtomicU64::default() }
+    }
+
+    /// How often it has found slots lost, or found them again.
+    pub fn losses(&self) -> u64 {
+        self.losses.load(SeqCst) + self.packs.catalogue.discoveries()
+    }
+
+    fn note_loss(&self) {
+        self.losses.fetch_add(1, SeqCst);
+    }
+
+    /// Any slot may be lost, so the listing begins anew.
+    pub fn doubt(&self) {
+        self.note_loss();
+        *self.round.lock() = Round::default();
+    }
+
+    /// Makes `entries` durable, and begins a new pack at each of the `cuts`.
+    pub fn put(&self, entries: Vec<LogEntry>, cuts: &[Slot]) -> Result<()> {
+        let tagged = |entry: LogEntry| {
+            let whole = Archived::Whole(LogEntry { chunks: Vec::new(), ..entry });
+            let tag = self.key.tag(&whole);
+            (whole.leaf().slot, (whole, Some(tag)))
+        };
+        self.packs.put(&Upload {
+            section: Section::Log,
+            values: &entries.into_iter().map(tagged).collect(),
+            repairs_end: Slot(0),
+            cuts,
+            leaf: |(archived, _): &Tagged| Some(archived.leaf()),
+        })
+    }
+
+    /// Adds the leaves that it has among `slots`, until the first so many of `leaves` are final.
+    pub fn add_leaves(
+        &self,
+        leaves: &mut BTreeMap<Slot, Leaf>,
+        slots: &Range<Slot>,
+        most: usize,
+    ) -> Result<()> {
+        let (catalogue, mut from) = (&self.packs.catalogue, slots.start);
+        if !catalogue.is_complete() {
+            // An archive that is down must not hide the disk. What it brings later counts as news.
+            catalogue.reconcile().ok();
+        }
+        while leaves.range(..from).nth(most.saturating_sub(1)).is_none()
+            && let Some(first) =
+                catalogue.first_from(Section::Log, from).filter(|it| *it < slots.end)
+        {
+            from = Slot((first.0 / FOLDER_SLOTS + 1) * FOLDER_SLOTS).min(slots.end);
+            for entry in catalogue.find(Section::Log, first.0..from.0)? {
+                let held = self.leaves_of(entry)?.into_iter().filter(|it| slots.contains(&it.slot));
+                leaves.extend(held.map(|leaf| (leaf.slot, leaf)));
+            }
+        }
+        Ok(())
+    }
+
+    fn vouched(&self, (archived, tag): Tagged) -> Option<LogEntry> {
+        let is_own = tag.is_some_and(|tag| self.key.has_made(&tag, &archived));
+        if let (Archived::Whole(entry), true) = (archived, is_own) { Some(entry) } else { None }
+    }
+
+    pub fn read(&self, slot: Slot) -> Result<Option<LogEntry>> {
+        let catalogue = &self.packs.catalogue;
+        // This comes first, or a pack that is put meanwhile would pass for damaged.
+        let entries = catalogue.find(Section::Log, slot.0..slot.next().0);
+        let found = self.packs.find_map(Section::Log, slot, |it| self.vouched(it))?;
+        if found.is_none() {
+            for entry in entries?.into_iter().filter(|it| it.slots.contains(slot)) {
+                // The gaps of a pack that the walk has found were never held.
+                let was_held = !entry.leaves.is_empty();
+                if self.catalogue_what_is_left(entry).is_ok() && was_held {
+                    self.note_loss();
+                }
+            }
+        }
+        Ok(found)
+    }
+
+    /// The leaves of the slots that the pack of `entry` holds. One that the walk has found is read
+    /// for that, once.
+    fn leaves_of(&self, entry: Entry) -> Result<Vec<Leaf>> {
+        if entry.leaves.is_empty() { self.catalogue_what_is_left(entry) } else { Ok(entry.leaves) }
+    }
+
+    /// Reads a pack, has its entry name just the slots that it gives, and returns their leaves.
+    fn catalogue_what_is_left(&self, entry: Entry) -> Result<Vec<Leaf>> {
+        let values = self.packs.values_in::<Tagged>(&entry)?;
+        let leaves =
+            Vec::from_iter(values.into_iter().filter_map(|it| Some(self.vouched(it)?.leaf)));
+        let slots = SlotSet::of(leaves.iter().map(|leaf| leaf.slot));
+        match leaves.is_empty() {
+            true => self.packs.catalogue.strike(&[entry.path])?,
+            false => {
+                self.packs.catalogue.insert(&[Entry { slots, leaves: leaves.clone(), ..entry }])?
+            }
+        }
+        Ok(leaves)
+    }
+
+    /// Lists one folder of the archive if that is due, from new to old, and forgets the packs that
+    /// are gone. After a folder that lacks any, the next is due at once.
+    pub fn look(&self) -> Result<()> {
+        let mut round = self.round.lock();
+        if let Some(steps) = round.steps_to_wait.checked_sub(1) {
+            round.steps_to_wait = steps;
+            return Ok(());
+        }
+        let catalogue = &self.packs.catalogue;
+        let end = round.listed_from.map_or(Slot(u64::MAX), |folder| Slot(folder * FOLDER_SLOTS));
+        if round.listed_from.is_none() {
+            self.packs.forget_cached();
+        }
+        let folder = catalogue.last_below(Section::Log, end)?.first().map(|it| it.name().folder());
+        let inventory = folder.map(|it| self.packs.take_inventory(Section::Log, it)).transpose()?;
+        let missing = Vec::from_iter(inventory.iter().flat_map(|it| &it.missing).map(|it| it.path));
+        catalogue.strike(&missing)?;
+        round.listed_from = folder;
+        match missing.is_empty() {
+            true => round.steps_to_wait = STEPS_BETWEEN_LOOKS,
+            false => self.note_loss(),
+        }
+        Ok(())
+    }
+}
