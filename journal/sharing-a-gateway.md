@@ -44,4 +44,4 @@ That was not enough: `/readyz` still broke. The refused connections had become s
 
 ## What is left
 
-The paying thread also looks up keys that are settled. A group of 50,000 retries holds other payments up for 0.35 s, and for 50,000 reads of the disk if the kernel has not cached them.
+The paying thread also looks up keys that are settled. A request of 50,000 retries held other payments up for 0.35 s by arithmetic, so a stream now offers 2,048 keys at a time. That is still 2,048 reads of the disk if the kernel has not cached them, for each of an application's streams.

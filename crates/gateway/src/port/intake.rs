@@ -1,7 +1,7 @@
 //! Takes the payments of one gRPC stream in, and answers its requests in their order.
 //!
-//! All requests that have arrived are accepted together, as one *group*, so that they share one
-//! round of the driver. While the gateway is busy, or too much is unanswered, the stream is not read.
+//! All requests that have arrived are accepted together, as one *group*, so that they share few
+//! rounds of the driver. While the gateway is busy, or too much is unanswered, the stream is not read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,9 @@ const UNANSWERED: u32 = 250_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
+/// A group goes to the driver in parts of so many payments. Other applications wait while it looks a
+/// part's keys up, and a part is taken whole however little room the queue has.
+const OFFERED: usize = 2048;
 /// A small group is followed by this pause, in which a busy stream's next one grows. Each group wakes
 /// three threads and writes to the journal, which costs as much as dozens of payments.
 const GATHER_TIME: Duration = Duration::from_millis(3);
@@ -60,7 +63,7 @@ impl Drafted {
 /// Requests whose valid payments are accepted.
 struct Group {
     requests: Vec<Vec<Checked>>,
-    accepted: Accepted,
+    accepted: Vec<Accepted>,
     room: OwnedSemaphorePermit,
 }
 
@@ -151,14 +154,20 @@ async fn take(
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
         if !requests.is_empty() {
-            let drafts = requests.iter_mut().flat_map(|request| request.drafts.drain(..)).collect();
+            let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
             let accept = async {
                 let room = room.clone().acquire_many_owned(count as u32).await;
-                let accepted = payments.accept(drafts, Wait::ForRoom, sequence).await;
-                accepted.map(|it| (room.expect("it stays open"), it))
+                let mut accepted = Vec::new();
+                for left in (1..=count).rev().step_by(OFFERED) {
+                    let mut part = Vec::with_capacity(left.min(OFFERED));
+                    part.extend(drafts.by_ref().take(OFFERED));
+                    accepted.push(payments.accept(part, Wait::ForRoom, sequence).await?);
+                }
+                Ok::<_, Refusal>((room.expect("it stays open"), accepted))
             };
             let (room, accepted) =
                 timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
+            drop(drafts);
             let requests = requests.into_iter().map(|request| request.payments).collect();
             let _ = groups.send(Ok(Group { requests, accepted, room }));
         }
@@ -217,7 +226,11 @@ async fn answer(
     payments: Payments,
     Group { requests, accepted, room }: Group,
 ) -> Result<impl Stream<Item = Result<api::SubmitResponse, Refusal>>, Refusal> {
-    let mut replies = payments.outcomes(accepted).await?.into_iter();
+    let mut replies = Vec::with_capacity(accepted.len());
+    for part in accepted {
+        replies.push(payments.outcomes(part).await?);
+    }
+    let mut replies = replies.into_iter().flatten();
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;
         let reply = |payment: Checked| match payment {

@@ -1,6 +1,7 @@
 //! What one application ties up at a gateway is bounded, and is not taken from another.
 
 use std::fs;
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -9,7 +10,7 @@ use tidelog_gateway::api::{Payment, ReadRequest, State, SubmitRequest};
 use super::grpc::{payment, states};
 use super::harness::*;
 use super::strangers::allow_many_sockets;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TIMEOUT};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_applications_idle_streams_use_up_only_its_own() {
@@ -29,6 +30,46 @@ async fn one_applications_idle_streams_use_up_only_its_own() {
     let request = SubmitRequest { payments: vec![payment("invoice", "10")] };
     let response = open("billing", vec![request]).await.unwrap().message().await.unwrap();
     assert_eq!(response.unwrap().outcomes[0].state(), State::Saved);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_applications_backlog_leaves_room_for_anothers_payment_and_both_are_paid() {
+    let mut cluster = Cluster::running(4);
+    let list = ["flood", "modest"].map(|name| application(name, &["pay", "monitor"]));
+    fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, mut app) =
+        start(&cluster, &["--applications", "list.toml", "--pending-mb", "16"]);
+    let headers = [(reqwest::header::AUTHORIZATION, "Bearer modest".parse().unwrap())];
+    let client =
+        reqwest::Client::builder().no_proxy().default_headers(headers.into_iter().collect());
+    app.http = client.build().unwrap();
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
+    (0..4).for_each(|node| cluster.kill(node));
+
+    let request = |number| {
+        let payments = (0..30_000).map(|key| payment(&format!("{number} {key}"), "1")).collect();
+        SubmitRequest { payments }
+    };
+    let mut call = tonic::Request::new(stream::iter(0..3).map(request));
+    call.metadata_mut().insert("authorization", "Bearer flood".parse().unwrap());
+    let responses = app.grpc().submit(call).await.unwrap().into_inner();
+    let fill = async {
+        while app.metric("pending_bytes").await <= app.metric("pending_limit_bytes").await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, fill).await.unwrap();
+    let modest = tokio::spawn(send(app.post("modest", "", "10")));
+    while send(app.get("/v1/transactions/modest")).await.0 != 200 {
+        assert!(!modest.is_finished(), "{:?}", modest.await);
+    }
+
+    cluster.start_all();
+    let responses: Vec<_> = responses.try_collect().await.unwrap();
+    let outcomes = Vec::from_iter(responses.into_iter().flat_map(|it| it.outcomes));
+    assert!(outcomes.len() == 90_000 && outcomes.iter().all(|it| it.state() == State::Saved));
+    assert!(outcomes.is_sorted_by(|one, next| (one.slot, one.index) < (next.slot, next.index)));
+    app.pay("modest", "", "10").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
