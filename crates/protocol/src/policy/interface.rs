@@ -372,6 +372,12 @@ impl Policy {
         if let Some(leader) = awaited.filter(|it| self.links.has_gone_silent(env, *it)) {
             self.leader_election.on_silent(env, leader);
         }
+        self.unordered.on_certified(env, certified);
+        let is_held = self.outage.holds(env, &self.links, self.unordered.waited_since(), head);
+        if is_held {
+            self.unordered.restart(env.now);
+            self.view_timer.forgive(env);
+        }
         let unfit = Unfit {
             env,
             links: &self.links,
@@ -379,17 +385,12 @@ impl Policy {
             hidden: &self.hidden_decisions,
             timeout: self.view_timer.timeout(env, &self.links),
         };
-        unfit.skip(&mut self.complaints, views);
+        // Who is missing now says little about who will be when the quorum is back.
+        unfit.skip(&mut self.complaints, if is_held { &[] } else { views });
         let is_fit = |view: &usize| views.first().is_none_or(|it| !unfit.leads(it, *view));
         let last_fit = (1..env.rules.leader_views.into()).rfind(is_fit);
         let next = views.first().filter(|it| !env.rules.has_leader(it.view));
         self.view_timer.on_asynchronous_view(env, next.map(|it| (it.instance, it.view)));
-        self.unordered.on_certified(env, certified);
-        if self.outage.holds(env, &self.links, self.unordered.waited_since(), head) {
-            self.unordered.restart(env.now);
-            self.view_timer.forgive(env);
-        }
-
         let timeout = self.view_timer.timeout(env, &self.links);
         let due = self.unordered.due(env, timeout);
         let passed_over = self.complaints.covers(env, 0, head.next());

@@ -37,25 +37,37 @@ fn a_dead_leader_costs_one_short_delay() {
     assert!(waits[0] < SECOND && waits[1..].iter().all(|wait| *wait < 3 * MOMENT), "{waits:?}");
 }
 
-#[test]
-fn the_loss_of_the_quorum_costs_the_open_instances_one_view_and_no_more() {
-    for seed in 0..4 {
-        let mut cluster = Cluster::of(Shape { seed, ..Shape::of(11) });
-        cluster.set_regions([[5, 130, 120], [130, 5, 190], [120, 190, 5]]).run_for_blocks(1, 60);
-        let newest = cluster.stores(1).store().blocks().newest().unwrap().unwrap();
-        let leader = Decision::of(&newest).unwrap().cut.leader.0;
-        let lost = Vec::from_iter((2..11).filter(|id| *id != leader).take(4));
-        for _ in 0..20 + seed {
-            cluster.submit_any(1, 100);
-            cluster.run_for(MOMENT / 2);
+/// Four of eleven far validators are down for 8 s, and start 0.1 s apart. Returns how long the oldest
+/// transaction waits from the first start on, and the highest view that any instance has needed.
+fn lose_the_quorum(seed: u64, loses_leader: bool) -> (Duration, View) {
+    let vote_only = (0..11).map(ValidatorId).collect();
+    let mut cluster = Cluster::of(Shape { seed, vote_only, ..Shape::of(11) });
+    cluster.set_regions([[5, 130, 120], [130, 5, 190], [120, 190, 5]]).run_for_blocks(1, 60);
+    let newest = cluster.stores(1).store().blocks().newest().unwrap().unwrap();
+    let leader = Decision::of(&newest).unwrap().cut.leader.0;
+    let others = [2, 8, 3, 6, 9].into_iter().filter(|id| *id != leader);
+    let lost = Vec::from_iter(loses_leader.then_some(leader).into_iter().chain(others).take(4));
+    let work = |cluster: &mut Cluster, moments| {
+        for _ in 0..moments {
+            [1, 4, 5, 7].into_iter().for_each(|id| _ = cluster.submit_any(id, 100));
+            cluster.run_for(MOMENT);
         }
-        lost.iter().for_each(|id| _ = cluster.kill(*id));
-        let during = cluster.submit_any(1, 100);
-        assert!(!cluster.run_for(8 * SECOND).is_saved(during));
-        lost.iter().for_each(|id| _ = cluster.start(*id));
-        let wait = wait_for(&mut cluster, during, 1);
-        assert!(wait < SECOND, "{wait:?}");
-        assert_eq!(cluster.run_for_blocks(1, 20).highest_view(), View(1));
+    };
+    work(&mut cluster, 10);
+    lost.iter().for_each(|id| _ = cluster.kill(*id));
+    let oldest = cluster.submit_any(1, 100);
+    work(&mut cluster, 80);
+    assert!(!cluster.is_saved(oldest));
+    lost.iter().for_each(|id| work(cluster.start(*id), 1));
+    let wait = 4 * MOMENT + wait_for(&mut cluster, oldest, 1);
+    (wait, cluster.run_for_blocks(1, 20).highest_view())
+}
+
+#[test]
+fn the_return_of_a_lost_quorum_takes_little_over_a_second_and_no_asynchronous_view() {
+    for (seed, loses_leader) in [(0, false), (1, false), (2, true), (3, true)] {
+        let (wait, view) = lose_the_quorum(seed, loses_leader);
+        assert!(wait < 14 * MOMENT && view <= View(2), "{seed}: {wait:?}, {view:?}");
     }
 }
 
