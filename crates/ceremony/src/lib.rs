@@ -30,6 +30,7 @@ mod exchange;
 mod listing;
 mod mirrors;
 mod new_coin;
+mod parties;
 mod payers;
 mod remark;
 mod roster;
@@ -40,6 +41,7 @@ pub use mirrors::{
     EnrolledMirror, MirrorChange, change_mirrors, enrol_mirror, mirrors_fingerprint,
 };
 pub use new_coin::NewCoin;
+pub use parties::{EnrolledParty, new_view_key};
 pub use payers::{EnrolledPayer, enrol_payer, gather_payers};
 pub use remark::Remark;
 pub use roster::{Application, enrol};

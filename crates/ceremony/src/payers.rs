@@ -10,10 +10,14 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
-use tidelog_core::{Account, FileError, NumberedKey, Payer, Payers, is_name, read_toml};
-use tidelog_node::found::{AccountKeys, cannot_write, write_file};
+use tidelog_core::{
+    Account, FileError, NumberedKey, Parties, Party, Payer, Payers, ViewPublicKey, is_name,
+    read_toml,
+};
+use tidelog_node::found::{AccountKeys, add_view_keys, cannot_write, write_file};
 
 use crate::listing::files_in;
+use crate::parties::{self, account_folder, new_party};
 use crate::signatures::{is_signed, sign};
 
 /// Sets the signature of a `.payer` file apart from all else that its key signs.
@@ -23,6 +27,9 @@ const ASK_AGAIN: &str = "ask that payer for a new file, or delete it to go on wi
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PayerFile {
+    view_key: ViewPublicKey,
+    #[serde(default)]
+    topics: Vec<String>,
     account: Vec<AccountEntry>,
 }
 
@@ -36,26 +43,27 @@ struct AccountEntry {
 }
 
 /// All that a payer's file says, with the name that it has.
-fn terms(name: &str, accounts: &[Vec<NumberedKey>]) -> Bytes {
-    codec::encode(&(name, accounts))
+fn terms(party: &Party, accounts: &[Vec<NumberedKey>]) -> Bytes {
+    codec::encode(&(party, accounts))
 }
 
 /// What enrolling a payer has written.
 pub struct EnrolledPayer {
     /// The public file, for all members.
     pub file: PathBuf,
-    /// For each account, the key to pay with. Its spares lie beside it.
+    /// For each account, the key to pay with. Its spares and the payer's view key lie beside it.
     pub keys: Vec<PathBuf>,
 }
 
 /// Makes the keys of a payer in `folder`, and writes their public half to `exchange`. With several
-/// `accounts`, each has a folder of its own in there.
+/// `accounts`, each has a folder of its own in there. As a party it will own `topics`.
 pub fn enrol_payer(
     folder: &Path,
     exchange: &Path,
     name: &str,
     accounts: u16,
     spares: u8,
+    topics: &[String],
 ) -> Result<EnrolledPayer, FileError> {
     if !is_name(name) {
         let remedy = "use 1 to 40 letters, digits, - and _";
@@ -67,28 +75,37 @@ pub fn enrol_payer(
         return Err(FileError::new(&file, "that name is taken", remedy));
     }
     let secrets = Vec::from_iter((0..accounts).map(|_| AccountKeys::new(spares, &mut rand::rng())));
-    let write = |(place, keys): (usize, &AccountKeys)| match accounts {
-        1 => keys.write(folder),
-        _ => keys.write(&folder.join(format!("account-{place}"))),
+    let (view_key, party) = new_party(folder, name, topics)?;
+    let write = |(place, keys): (usize, &AccountKeys)| {
+        let own = if accounts == 1 { folder.into() } else { account_folder(folder, place) };
+        let path = keys.write(&own)?;
+        add_view_keys(&own, std::slice::from_ref(&view_key)).map(|_| path)
     };
     let keys = secrets.iter().enumerate().map(write).collect::<Result<_, _>>()?;
+    add_view_keys(folder, &[view_key])?;
 
-    let terms = terms(name, &Vec::from_iter(secrets.iter().map(AccountKeys::public)));
+    let terms = terms(&party, &Vec::from_iter(secrets.iter().map(AccountKeys::public)));
     let entry = |keys: &AccountKeys| {
         let signature = sign(&keys.first().secret, NAMESPACE, &terms);
         AccountEntry { signature, key: keys.public() }
     };
-    let text = toml::to_string(&PayerFile { account: secrets.iter().map(entry).collect() });
+    let (account, Party { view_key, topics, .. }) = (secrets.iter().map(entry).collect(), party);
+    let text = toml::to_string(&PayerFile { view_key, topics, account });
     write_file(&file, text.map_err(|error| cannot_write(&file, error))?)?;
     Ok(EnrolledPayer { file, keys })
 }
 
 /// The payers whose files are in `exchange`. Accounts are numbered in the order of their payers' names,
-/// so all who have the same files get the same list.
-pub fn gather_payers(exchange: &Path) -> Result<Payers, FileError> {
-    let mut by_name = BTreeMap::new();
-    for path in files_in(exchange, "payer")? {
-        let (name, accounts) = load(&path)?;
+/// so all who have the same files get the same list. Each payer is a party, and so is the firm of each
+/// `.party` file there.
+pub fn gather_payers(exchange: &Path) -> Result<(Payers, Parties), FileError> {
+    let (mut by_name, mut parties) = (BTreeMap::new(), Vec::new());
+    let payers = files_in(exchange, "payer")?.into_iter().map(|it| Ok((load(&it)?, it)));
+    let others = files_in(exchange, "party")?.into_iter();
+    for found in payers.chain(others.map(|it| Ok(((parties::load(&it)?, Vec::new()), it)))) {
+        let ((party, accounts), path) = found?;
+        let name = party.name.clone();
+        parties.push(party);
         if let Some((twin, _)) = by_name.insert(name.to_ascii_lowercase(), (name, accounts)) {
             let problem = format!("payees could take it for {twin}");
             return Err(FileError::new(&path, problem, ASK_AGAIN));
@@ -99,19 +116,22 @@ pub fn gather_payers(exchange: &Path) -> Result<Payers, FileError> {
         .flat_map(|(name, accounts)| accounts.into_iter().map(move |keys| (name.clone(), keys)));
     let payer = |(number, (name, keys))| Payer { account: Account(number), name, keys };
     let list = Vec::from_iter((0..=Payers::MAX_ACCOUNTS).zip(accounts).map(payer));
-    Payers::new(list.clone()).map_err(|error| {
+    let payers = Payers::new(list.clone()).map_err(|error| {
         let name = list.get(usize::from(error.account().0)).map_or("", |payer| &payer.name);
         FileError::new(&exchange.join(format!("{name}.payer")), error, ASK_AGAIN)
-    })
+    })?;
+    let parties = Parties::new(parties, false).and_then(|it| it.check(&payers).map(|()| it));
+    Ok((payers, parties.map_err(|error| FileError::new(exchange, error, ASK_AGAIN))?))
 }
 
-/// The name of the payer whose file this is, and the keys of each of its accounts, if it has signed them.
-pub(crate) fn load(path: &Path) -> Result<(String, Vec<Vec<NumberedKey>>), FileError> {
+/// The payer whose file this is as a party, and the keys of each of its accounts, if it has signed them.
+pub(crate) fn load(path: &Path) -> Result<(Party, Vec<Vec<NumberedKey>>), FileError> {
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
-    let PayerFile { account: entries } =
+    let PayerFile { view_key, topics, account: entries } =
         read_toml(path, ASK_AGAIN).map_err(|it| FileError { remedy: ASK_AGAIN.into(), ..it })?;
     let accounts = Vec::from_iter(entries.iter().map(|entry| entry.key.clone()));
-    let terms = terms(&name, &accounts);
+    let party = Party { name, view_key, topics };
+    let terms = terms(&party, &accounts);
     let is_vouched_for = |entry: &AccountEntry| {
         entry
             .key
@@ -129,5 +149,5 @@ pub(crate) fn load(path: &Path) -> Result<(String, Vec<Vec<NumberedKey>>), FileE
     {
         return Err(FileError::new(path, "its keys are not numbered 0, 1, 2 and so on", ASK_AGAIN));
     }
-    Ok((name, accounts))
+    Ok((party, accounts))
 }

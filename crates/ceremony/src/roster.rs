@@ -12,8 +12,8 @@ use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, KeyRetention, LaneRates, Member, Operator, Payers, Quota,
-    Seat, SecretKeys, Terms, Thresholds, read_toml,
+    Addresses, Digest, FileError, Hasher, KeyRetention, LaneRates, Member, Operator, Parties,
+    Payers, Quota, Seat, SecretKeys, Terms, Thresholds, read_toml,
 };
 
 use super::encryption::{self, DecryptionKey};
@@ -261,6 +261,7 @@ impl Enrolled {
 pub(super) struct Roster {
     pub members: Vec<Enrolled>,
     pub payers: Payers,
+    pub parties: Parties,
     /// Covers every name, contact, address, quota, retention, payer and key, so that all members see the same.
     pub digest: Digest,
 }
@@ -281,7 +282,12 @@ impl Roster {
         let keys = codec::encode(&Vec::from_iter(members.iter().map(|it| &it.keys)));
         let digest =
             Hasher::new(b"tidelog/new-coin/").digest(&terms.previous).bytes(&keys).finish();
-        Some(Self { members, payers: terms.payers.clone(), digest })
+        Some(Self {
+            members,
+            payers: terms.payers.clone(),
+            parties: terms.settings().parties,
+            digest,
+        })
     }
 
     pub fn load(exchange: &Path) -> Result<Self, FileError> {
@@ -317,7 +323,8 @@ impl Roster {
             }
             hasher = hasher.bytes(&terms(application, keys, encryption_key));
         }
-        let payers = gather_payers(exchange)?;
-        Ok(Self { digest: hasher.digest(&payers.fingerprint()).finish(), members, payers })
+        let (payers, parties) = gather_payers(exchange)?;
+        let digest = hasher.digest(&payers.fingerprint()).bytes(&codec::encode(&parties)).finish();
+        Ok(Self { digest, members, payers, parties })
     }
 }

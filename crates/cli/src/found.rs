@@ -9,7 +9,10 @@ use tidelog_ceremony::{
     Application, Founded, Founder, MirrorChange, NewCoin, change_mirrors, enrol, enrol_mirror,
     enrol_payer, gather_payers, mirrors_fingerprint,
 };
-use tidelog_core::{Addresses, LaneRates, Mirrors, Node, NodeId, Operator, Payers, Thresholds};
+use tidelog_core::{
+    Addresses, Cluster, LaneRates, Mirrors, Node, NodeId, Operator, Party, Payers, Rules,
+    Thresholds,
+};
 use tidelog_node::found::add_payers;
 
 use crate::key_retention;
@@ -69,6 +72,10 @@ enum Step {
         /// How many spare keys each account has, to keep offline
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..Payers::MAX_KEYS as i64))]
         spares: u8,
+        /// A topic that it owns beside its name, so that it can read what is paid there. One that
+        /// ends in * stands for all that begin so. It can be repeated
+        #[arg(long, value_name = "T")]
+        topic: Vec<String>,
     },
     /// Step 2: deal every member an encrypted share
     Deal,
@@ -143,11 +150,12 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             };
             hand_over(&enrol(&dir, &exchange, application)?, "deal");
         }
-        Step::Payer { name, accounts, spares } => {
-            let payer = enrol_payer(&dir, &exchange, &name, accounts, spares)?;
+        Step::Payer { name, accounts, spares, topic } => {
+            let payer = enrol_payer(&dir, &exchange, &name, accounts, spares, &topic)?;
             println!("{}", payer.file.display());
             eprintln!(
-                "Give that file to every member. Move the spare keys in {} offline.",
+                "Give that file to every member. Move the spare keys in {} offline. Back up view.keys \
+                 there, without which the payer cannot read its own payments.",
                 dir.display()
             );
             for key in payer.keys {
@@ -155,17 +163,18 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             }
         }
         Step::AddPayers { cluster } => {
-            let payers = gather_payers(&exchange)?;
+            let (payers, parties) = gather_payers(&exchange)?;
             ensure!(
                 !payers.is_empty(),
                 "{} holds no .payer file\nremedy: have each payer run `tidelog found payer NAME`, and \
                  copy its file there",
                 exchange.display()
             );
-            add_payers(&cluster, &payers)?;
-            list_payers(&payers);
+            add_payers(&cluster, &payers, &parties)?;
+            let rules = Cluster::load(&cluster)?.committee.membership().rules.clone();
+            list_payers(&rules);
             eprintln!("The fingerprint of that list is:");
-            println!("{}", payers.fingerprint());
+            println!("{}", rules.payers_fingerprint());
             eprintln!(
                 "Compare it with every member, by another way than the files took. Once the \
                  validators have started with that list, only a charter can change it."
@@ -255,7 +264,7 @@ fn introduce(founder: &Founder) {
         eprintln!("{}", row.trim_end());
         eprintln!("      {:width$}  peers {peer}, clients {client}", "");
     }
-    list_payers(&rules.payers);
+    list_payers(&rules);
     eprintln!(
         "Gateways will remember each idempotency key for {}, the longest that a founder has named.",
         humantime::format_duration(Duration::from_secs(rules.key_retention.seconds.into()))
@@ -281,7 +290,15 @@ fn introduce(founder: &Founder) {
     }
 }
 
-fn list_payers(payers: &Payers) {
+fn list_payers(Rules { payers, parties, .. }: &Rules) {
+    if !parties.is_empty() {
+        eprintln!(
+            "The parties, with their view keys and the topics that they own beside their names:"
+        );
+    }
+    for Party { name, view_key, topics } in parties.iter() {
+        eprintln!("      {view_key}  {name}  {topics:?}");
+    }
     if payers.is_empty() {
         return eprintln!(
             "No payer has enrolled, so nobody can pay. See: tidelog found payer --help"

@@ -26,6 +26,7 @@ mod strict_json;
 mod submit;
 mod token;
 mod verify;
+mod view_key;
 mod view_key_choice;
 mod witness;
 
@@ -76,9 +77,12 @@ enum Command {
     Status(status::Args),
     /// Take part in founding a cluster, with no trusted party, or change its mirrors
     Found(found::Args),
-    /// Change the members, keys, payers, mirrors or protocol of a running cluster
+    /// Change the members, keys, payers, parties, mirrors or protocol of a running cluster
     #[command(subcommand)]
     Charter(charter::Command),
+    /// Make or rotate the key with which a party reads its payments
+    #[command(subcommand)]
+    ViewKey(view_key::Command),
     /// Confirm a validator's clock, which it doubts after a leap or a long outage
     #[command(subcommand)]
     Clock(clock::Command),
@@ -137,6 +141,7 @@ fn run(command: Command) -> Result<()> {
         Command::ExportTables(command) => block_on(export::setup::run(command)),
         Command::Found(args) => found::run(args),
         Command::Charter(command) => unless_output_closed(block_on(charter::run(command))),
+        Command::ViewKey(command) => view_key::run(command),
         Command::Clock(command) => clock::run(command),
         Command::Token(args) => token::run(args),
         Command::Fsck(args) => fsck::run(args),

@@ -11,7 +11,7 @@ use tidelog_core::{
 };
 
 use super::proposal::Proposal;
-use super::retention;
+use super::{party_changes, retention};
 
 /// A line for each change that `proposal` makes.
 pub fn differences(proposal: &Proposal) -> Vec<String> {
@@ -48,6 +48,7 @@ pub fn differences(proposal: &Proposal) -> Vec<String> {
     lines.field("The quorum", before.q, after.q);
     lines.mirrors(proposal.present_mirrors(), mirrors);
     lines.payers(&old.payers, payers);
+    lines.0.extend(party_changes::differences(old, proposal.next.terms()));
     lines.0.extend(retention::differences(old, proposal.next.terms()));
     lines.field("The protocol", old.protocol.0, protocol.0);
     lines.field("`window`", old.window, *window);
@@ -203,6 +204,7 @@ pub fn cautions(proposal: &Proposal) -> Vec<String> {
         }
     }
     lines.extend(leavers(proposal));
+    lines.extend(party_changes::cautions(proposal.present.terms(), terms));
     lines.extend(retention::cautions(proposal.present.terms(), terms));
     if proposal.next_thresholds() != proposal.thresholds() {
         lines.push(format!(

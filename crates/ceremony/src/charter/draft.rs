@@ -9,6 +9,7 @@ use tidelog_core::{
 };
 
 use super::candidates::Candidate;
+use super::party_changes::PartyChange;
 use super::payer_changes::PayerChange;
 use super::proposal::{Proposal, only_cut_over};
 use super::retention::RetentionChange;
@@ -46,6 +47,8 @@ pub struct Change {
     pub contacts: Vec<(String, String)>,
     /// The changes to payers.
     pub payers: PayerChange,
+    /// The changes to who can read their payments.
+    pub parties: PartyChange,
     /// The changes to how long idempotency keys are kept.
     pub key_retention: RetentionChange,
     /// The new version of the protocol.
@@ -113,7 +116,10 @@ pub fn draft(
     terms.expel(&expelled(cluster, &terms, &change.expel, cluster_file)?);
     let present_retention = terms.settings().key_retention;
     let retention = change.key_retention.apply(present_retention, &terms.payers, cluster_file)?;
-    terms.amend(change.protocol.unwrap_or(terms.protocol), |it| it.key_retention = retention);
+    let parties = change.parties.apply(present.terms(), &change.payers.add, cluster_file)?;
+    terms.amend(change.protocol.unwrap_or(terms.protocol), |it| {
+        (it.key_retention, it.parties) = (retention, parties);
+    });
     terms.last_node = terms.nodes().map(|(node, _)| node.id).fold(terms.last_node, NodeId::max);
     // A seat that changes or moves may not be up when the epoch begins.
     let seats = (0..).zip(terms.seats.iter().zip(&present.terms().seats));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Account, Cluster, FileError, KeyNumber, NumberedKey, Payer, PayerPublicKey, Payers,
+    Account, Cluster, FileError, KeyNumber, NumberedKey, Party, Payer, PayerPublicKey, Payers,
 };
 
 use crate::payers::load;
@@ -30,7 +30,7 @@ impl PayerChange {
     ) -> Result<Payers, FileError> {
         let (mut list, used) = (Vec::from(cluster.payers().clone()), used_keys(cluster));
         for path in &self.add {
-            let (name, accounts) = load(path)?;
+            let (Party { name, .. }, accounts) = load(path)?;
             for keys in accounts {
                 let account = Account(list.last().map_or(0, |it| it.account.0.saturating_add(1)));
                 list.push(Payer { account, name: name.clone(), keys });
@@ -75,7 +75,7 @@ pub(super) fn find<'a>(
 }
 
 fn replace_keys(payer: &mut Payer, path: &Path) -> Result<(), FileError> {
-    let (name, accounts) = load(path)?;
+    let (Party { name, .. }, accounts) = load(path)?;
     let ([keys], true) = (&accounts[..], name == payer.name) else {
         let problem = format!("it is not the file of one account of {}", payer.name);
         let remedy = format!("make one with `tidelog found payer {}`", payer.name);

@@ -154,6 +154,14 @@ impl Proposal {
                 return Err(format!("payees could take the payer {} for {twin}", new.name));
             }
         }
+        let (before, parties) =
+            (present.terms().settings().parties, next.terms().settings().parties);
+        for new in parties.iter().map(|it| &it.name).filter(|it| before.get(it).is_none()) {
+            let mut names = parties.iter().map(|it| &it.name);
+            if let Some(twin) = names.find(|it| *it != new && it.eq_ignore_ascii_case(new)) {
+                return Err(format!("payers could take the party {new} for {twin}"));
+            }
+        }
         Ok(())
     }
 

@@ -122,10 +122,17 @@ impl Founder {
     pub fn rules(&self) -> Rules {
         let lanes = (0..).map(ValidatorId).zip(self.applications().map(|it| it.rates));
         let lane_rates = lanes.filter(|(_, rates)| !rates.is_empty()).collect();
-        let payers = self.exchange.roster.payers.clone();
+        let roster = &self.exchange.roster;
+        let (payers, parties) = (roster.payers.clone(), roster.parties.clone());
         let seconds = self.applications().map(|it| it.key_retention_s).fold(1, u32::max);
         let key_retention = KeyRetention { seconds, ..KeyRetention::default() };
-        Rules { lane_rates, payers, key_retention, ..Rules::for_size(self.members().len()) }
+        Rules {
+            lane_rates,
+            payers,
+            parties,
+            key_retention,
+            ..Rules::for_size(self.members().len())
+        }
     }
 
     /// The second step: deals a share of a fresh secret to each member. Returns the file's path.

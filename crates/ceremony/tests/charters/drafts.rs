@@ -203,7 +203,7 @@ fn only_a_cut_over_that_changes_no_seat_can_end_an_epoch_of_an_earlier_protocol(
 #[test]
 fn payers_are_added_given_new_keys_and_struck_off() {
     let firms = Consortium::new();
-    let enrol = |name| enrol_payer(&firms.path(name), &firms.path(""), name, 1, 1).unwrap();
+    let enrol = |name| enrol_payer(&firms.path(name), &firms.path(""), name, 1, 1, &[]).unwrap();
     let (acme, again, twin) = (enrol("acme"), enrol("payer-0"), enrol("PAYER-1"));
     let draft = |payers| firms.draft(&Change { payers, ..Change::default() });
     let strike =

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::path::PathBuf;
 use std::str::FromStr;
 
-use tidelog_ceremony::charter::{Change, PayerChange, RetentionChange};
+use tidelog_ceremony::charter::{Change, PartyChange, PayerChange, RetentionChange};
 use tidelog_core::{KeyNumber, Protocol, ValidatorId};
 
 use crate::access::Access;
@@ -51,6 +51,12 @@ pub struct Args {
     /// Strike off the key of an account that has this number, or `all` of them
     #[arg(long, value_name = "ACCOUNT=NUMBER", value_parser = struck_key)]
     strike_key: Vec<(String, Option<KeyNumber>)>,
+    /// Add the party of this .party file, which `tidelog view-key new` writes, or give it that view key and those topics too
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    party: Vec<PathBuf>,
+    /// Whether gateways refuse a payment with a topic that no party owns [default: as it is, or true once a cluster that has paid in the clear lists parties]
+    #[arg(long, value_name = "true|false")]
+    refuse_other_topics: Option<bool>,
     /// How long gateways must remember an idempotency key, such as 72h: by default, or for one account
     #[arg(long, value_name = "[ACCOUNT=]TIME", value_parser = retention)]
     key_retention: Vec<(Option<String>, u32)>,
@@ -86,6 +92,10 @@ impl From<Args> for (Access, Change) {
                 add: args.add_payer,
                 replace: args.payer_keys,
                 strike: args.strike_key,
+            },
+            parties: PartyChange {
+                parties: args.party,
+                refuse_other_topics: args.refuse_other_topics,
             },
             key_retention,
             protocol: args.protocol.map(Protocol),

@@ -16,11 +16,11 @@ use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_ceremony::charter::append_handovers;
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{
-    Addresses, Cluster, Mirrors, NodeId, Payers, Protocol, Rules, ValidatorId, Verifier,
+    Addresses, Cluster, Mirrors, NodeId, Parties, Payers, Protocol, Rules, ValidatorId, Verifier,
 };
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, DealtPayers, add_payers};
+use tidelog_node::found::{Dealt, DealtPayers, add_payers, add_view_keys};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -141,7 +141,8 @@ fn create(args: &Args) -> Result<Cluster> {
         peer: listen(id).peers.to_string(),
         client: format!("http://{}", listen(id).clients),
     };
-    let mut rules = Rules { payers: create_payers(args)?, ..Rules::for_size(n.into()) };
+    let (payers, parties) = create_payers(args)?;
+    let mut rules = Rules { payers, parties, ..Rules::for_size(n.into()) };
     rules.key_retention.seconds = args.key_retention.unwrap_or(rules.key_retention.seconds);
     let dealt = Dealt::new((0..n).map(addresses).collect(), rules, rand::random())?
         .with_mirrors((n..nodes).map(addresses).collect())
@@ -165,8 +166,9 @@ fn create(args: &Args) -> Result<Cluster> {
     Ok(dealt.cluster)
 }
 
-/// Writes the payers' keys, for a cluster that lists none yet.
-fn create_payers(args: &Args) -> Result<Payers> {
+/// Writes the payers' keys, for a cluster that lists none yet. Commands find all their view keys beside
+/// the cluster file.
+fn create_payers(args: &Args) -> Result<(Payers, Parties)> {
     let dealt = DealtPayers::new(args.payers.unwrap_or(DEFAULT_PAYERS), rand::random())?;
     let payers = dealt.list();
     for payer in payers.iter() {
@@ -177,7 +179,8 @@ fn create_payers(args: &Args) -> Result<Payers> {
         }
         dealt.write(payer.account, &folder)?;
     }
-    Ok(payers)
+    add_view_keys(&args.dir, dealt.view_keys())?;
+    Ok((payers, dealt.parties()))
 }
 
 fn reopen(args: &Args) -> Result<Cluster> {
@@ -185,7 +188,8 @@ fn reopen(args: &Args) -> Result<Cluster> {
     members::catch_up(&args.dir, &mut cluster)?;
     append_handovers(&args.cluster_file(), &cluster)?;
     if cluster.epoch() == 0 && cluster.committee.rules().payers.is_empty() {
-        add_payers(&args.cluster_file(), &create_payers(args)?)?;
+        let (payers, parties) = create_payers(args)?;
+        add_payers(&args.cluster_file(), &payers, &parties)?;
         cluster = Cluster::load(&args.cluster_file())?;
     }
     let payers = cluster.committee.rules().payers.iter().count();

@@ -134,7 +134,6 @@ struct Unreadable {
 #[derive(Serialize)]
 struct Entries {
     entries: Vec<Entry>,
-    #[serde(skip_serializing_if = "Vec::is_empty")]
     unreadable: Vec<Unreadable>,
     next: Slot,
     retrieved: Slot,

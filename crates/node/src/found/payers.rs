@@ -108,17 +108,25 @@ impl DealtPayers {
     }
 }
 
-/// Adds `payers` to the end of a cluster file that lists none. A file that already lists just those is
+/// Adds `payers` and `parties` to the end of a cluster file that lists none. A file that already lists just those is
 /// left as it is. Only a charter can change any other list, since blocks depend on it.
-pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError> {
+pub fn add_payers(
+    cluster_file: &Path,
+    payers: &Payers,
+    parties: &Parties,
+) -> Result<(), FileError> {
     #[derive(Serialize)]
     struct Addition<'a> {
         payer: &'a Payers,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        party: Vec<&'a Party>,
     }
 
     let cluster = Cluster::load(cluster_file)?;
-    let listed = &cluster.committee.rules().payers;
-    if listed == payers {
+    let rules = cluster.committee.rules();
+    // A cluster from before sealing gets its parties from a charter.
+    let party = Vec::from_iter(parties.iter().filter(|_| rules.protocol.has_timestamps()));
+    if rules.payers == *payers && rules.parties.iter().eq(party.iter().copied()) {
         return Ok(());
     }
     if cluster.epoch() > 0 {
@@ -129,13 +137,17 @@ pub fn add_payers(cluster_file: &Path, payers: &Payers) -> Result<(), FileError>
             "use `tidelog charter draft --add-payer`",
         ));
     }
-    if !listed.is_empty() {
+    if !rules.payers.is_empty() || !rules.parties.is_empty() {
         let remedy = "add payers with `tidelog charter draft --add-payer`, or if no validator has \
                       started with that list, begin again from a copy of the file that has none";
-        return Err(FileError::new(cluster_file, "it already lists other payers", remedy));
+        return Err(FileError::new(
+            cluster_file,
+            "it already lists other payers or parties",
+            remedy,
+        ));
     }
     let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;
-    let addition = toml::to_string(&Addition { payer: payers })
+    let addition = toml::to_string(&Addition { payer: payers, party })
         .map_err(|error| cannot_write(cluster_file, error))?;
     replace_file(cluster_file, format!("{text}\n{addition}"))
 }

@@ -20,7 +20,7 @@ fn give_payers(cluster: &mut Cluster, id: usize, count: u16) {
     let config = cluster.config_file(id);
     let own = config.with_file_name("own.toml");
     fs::copy(config.with_file_name("../cluster.toml"), &own).unwrap();
-    add_payers(&own, &payers(count)).unwrap();
+    add_payers(&own, &payers(count), &Default::default()).unwrap();
     let mut file: toml::Table = fs::read_to_string(config).unwrap().parse().unwrap();
     file.insert("cluster".into(), "own.toml".into());
     fs::write(config, file.to_string()).unwrap();
