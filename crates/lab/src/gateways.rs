@@ -2,7 +2,7 @@
 //! kill them.
 //!
 //! A gateway is told only what a firm would tell it: where the validators are, which of them is its
-//! own, its credentials, and its account's key. All else is left at its default.
+//! own, its credentials, and its account's keys. All else is left at its default.
 
 use std::collections::BTreeSet;
 use std::ffi::OsString;
@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use rand::RngExt;
 use tidelog_node::found::DealtPayers;
 use tokio::process::Child;
 use tokio::runtime::Handle;
@@ -37,12 +36,6 @@ pub struct Gateway {
     address: SocketAddr,
     /// Its threads can reach `address`.
     runtime: Handle,
-}
-
-/// An account for each gateway of `scenario`. Their keys follow from its seed, on every machine alike.
-pub fn payers(scenario: &Scenario) -> Result<DealtPayers> {
-    let count = Traffic::new(scenario).sources().iter().filter_map(|it| it.account).count();
-    Ok(DealtPayers::new(count.try_into()?, scenario.rng("payers").random())?)
 }
 
 /// Writes the files of this machine's gateways inside `folder`, with their logs in `logs`.

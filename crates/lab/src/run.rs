@@ -22,7 +22,7 @@ use tidelog_store::Settings;
 use tokio::time::{Instant, sleep};
 
 use crate::children::{Programs, Scratch};
-use crate::clients::{self, Accesses, Stage};
+use crate::clients::{self, Accesses, Stage, parties};
 use crate::gateways::{self, Gateway, Keeper};
 use crate::gauges::Residents;
 use crate::links::{self, Links, Ports};
@@ -144,8 +144,9 @@ impl Run<'_> {
         let is_open = options.links == links::Kind::User
             && scenario.loads.iter().all(|load| load.place == Place::Anywhere);
         let authority = (!is_open).then(|| Authority::new(scenario)).transpose()?;
-        let payers = gateways::payers(scenario)?;
-        let rules = Rules { payers: payers.list(), ..self.rules() };
+        let payers = parties::payers(scenario)?;
+        let parties = parties::listed(scenario, &payers)?;
+        let rules = Rules { payers: payers.list(), parties, ..self.rules() };
         let authority = authority.as_ref();
         let tuning = toml::from_str(&options.ordering.join("\n")).context("in --ordering")?;
         let remarks = options.ordering.iter().map(|line| format!("run with --ordering {line}"));

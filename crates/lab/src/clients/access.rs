@@ -61,15 +61,14 @@ impl Access {
 
     /// A client that asks only `node`, which it takes for its home.
     pub fn pinned(&self, node: Node) -> Result<Client, Error> {
+        self.client(self.keeping_to(node))
+    }
+
+    /// The options of such a client.
+    pub fn keeping_to(&self, node: Node) -> Options {
         let via = Some(Via::Url(self.addresses[usize::from(node)].clone()));
         let home = ValidatorId(node.min(self.cluster.addresses.len() as Node - 1));
-        self.client(Options {
-            home,
-            via,
-            failover: false,
-            spares: Some(Vec::new()),
-            ..Options::default()
-        })
+        Options { home, via, failover: false, spares: Some(Vec::new()), ..Options::default() }
     }
 
     /// A request for `path` at the port of `node`. Its clones share a connection.

@@ -44,7 +44,7 @@ pub async fn audit(scene: &Scene, node: Node, client: Client, end: Slot) -> Read
         let (mut stretch, mut at_receipts) = (Stretch::default(), Sum::default());
         for due in slots.map(Slot) {
             let Some(SlotContent { slot, header, kind, time, valid, transactions, .. }) =
-                cursor.read().await
+                cursor.read().await.map(|it| scene.opened(it))
             else {
                 return Reading { unreadable: Some(number), ..reading };
             };

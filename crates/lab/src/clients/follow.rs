@@ -83,7 +83,7 @@ impl Follower<'_> {
                 Ok(page) => page,
                 Err(error) => return self.scene.reader_failed(self.reading.node, &error),
             };
-            for content in page.slots {
+            for content in page.slots.into_iter().map(|it| self.scene.opened(it)) {
                 let due = next.send_replace(content.slot.next());
                 if content.slot != due {
                     self.reading.disorder = Some((due, content.slot));

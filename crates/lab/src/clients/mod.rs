@@ -16,6 +16,7 @@ mod audit;
 mod follow;
 pub mod keys;
 mod load;
+pub mod parties;
 mod payee;
 mod probe;
 mod progress;
@@ -53,7 +54,9 @@ const LATECOMERS: Duration = Duration::from_secs(2);
 /// Dropping the future stops them all.
 pub async fn observe(stage: Stage, rendezvous: &Rendezvous, changed: impl Future) -> Result<Seen> {
     let traffic = Arc::new(Traffic::new(&stage.scenario));
-    let scene = Arc::new(Scene { stage, traffic, tally: Mutex::default() });
+    let opener =
+        parties::Opener::new(&stage.scenario, stage.accesses.direct.cluster.committee.clone());
+    let scene = Arc::new(Scene { stage, traffic, opener, tally: Mutex::default() });
     let Stage { scenario, local, accesses, .. } = &scene.stage;
     // Each reader has a connection of its own, so that none waits behind another's bytes.
     let reader = |node| accesses.direct.pinned(node).map(|client| (scene.clone(), client));

@@ -13,11 +13,12 @@ use tokio::sync::watch;
 use super::keys::KeyChecker;
 use super::tally::second;
 use super::traffic::{Label, topic_name};
-use super::{Access, Scene};
+use super::{Access, Scene, parties};
 use crate::record::{Fate, Payee, STRETCH_SLOTS, Sum, grown};
 use crate::scenario::{Node, PayeeTerms, Scenario};
 
 /// The client of the scenario's `reader` at `node`. One that relies on checkpoints keeps to that node.
+/// It has only the view key of its topic, if it reads one.
 pub fn client(
     scenario: &Scenario,
     access: &Access,
@@ -25,8 +26,13 @@ pub fn client(
 ) -> anyhow::Result<Client> {
     let members = &scenario.membership;
     let (named, is_mirror) = (&scenario.readers[reader].signers, members.is_mirror(node));
+    let mut view_keys = parties::payees(scenario);
+    let own = scenario.payees().find(|(it, ..)| *it == reader);
+    if let Some(topic) = own.and_then(|(_, terms, _)| terms.topic) {
+        view_keys.retain(|key| key.party == topic_name(topic));
+    }
     if named.is_none() && !is_mirror {
-        return Ok(access.pinned(node)?);
+        return Ok(access.client(Options { view_keys, ..access.keeping_to(node) })?);
     }
     let signers = named.as_ref().map(|it| {
         let names =
@@ -41,6 +47,7 @@ pub fn client(
         mirror: mirror.map(|it| it.node.operator.name.clone()),
         signers: signers.transpose()?,
         mirrors: mirrors.clone(),
+        view_keys,
         ..Options::default()
     })?)
 }
@@ -68,13 +75,13 @@ pub async fn read(
                 Err(error) => return scene.reader_failed(node, &error),
             };
             let now_ms = scene.now_ms();
-            for Entry { position, origin, .. } in &page.entries {
+            for Entry { position, origin, transaction, .. } in &page.entries {
                 let Origin::Payer { account, envelope: payment, .. } = origin else { continue };
                 let Some(Label { due_ms, .. }) = scene.traffic.recognise(&payment.data()) else {
                     continue;
                 };
                 add(&mut payee.counted, *position, *account, payment);
-                *grown(&mut payee.payment_bytes, second(now_ms)) += payment.bytes().len() as u64;
+                *grown(&mut payee.payment_bytes, second(now_ms)) += transaction.len() as u64;
                 if due_ms >= from_ms {
                     grown(&mut payee.latency, second(due_ms)).record(now_ms.saturating_sub(due_ms));
                 }

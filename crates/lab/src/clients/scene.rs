@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use tidelog_client::Error;
+use tidelog_client::{Error, SlotContent};
 use tidelog_core::{Slot, Timestamp};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::Accesses;
+use super::parties::Opener;
 use super::tally::Tally;
 use super::traffic::Traffic;
 use crate::scenario::{Node, Scenario};
@@ -39,6 +40,7 @@ pub struct Stage {
 pub struct Scene {
     pub stage: Stage,
     pub traffic: Arc<Traffic>,
+    pub opener: Opener,
     pub tally: Mutex<Tally>,
 }
 
@@ -71,6 +73,14 @@ impl Scene {
     pub fn fail(&self, failure: String) {
         self.say(&failure);
         self.tally.lock().seen.failures.push(failure);
+    }
+
+    /// `content` with its payments opened. One that was never sealed fails the run.
+    pub fn opened(&self, mut content: SlotContent) -> SlotContent {
+        if self.opener.open(&mut content) {
+            self.fail(format!("slot {} has a payment in the clear", content.slot));
+        }
+        content
     }
 
     pub fn reader_failed(&self, node: Node, error: &Error) {

@@ -9,8 +9,10 @@ use super::file::{self, Mode, Via};
 use super::mistake::Source;
 use super::{Mistake, Node};
 
-/// A payment's key is the start of its data, and its envelope must still fit a transaction.
-const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_900;
+/// A payment's key is the start of its data, and its sealed envelope must still fit a transaction.
+const DATA_BYTES: std::ops::RangeInclusive<usize> = 16..=999_500;
+/// Each topic is a party, and so is each payer.
+const TOPICS: std::ops::RangeInclusive<u32> = 1..=512;
 
 /// How a load makes its payments.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -67,11 +69,11 @@ pub(super) fn payer(
         let expected = "expected no compact `receipts` with this: a gateway makes its own";
         return Err(source.at(topics, expected));
     }
-    if *topics.get_ref() == 0 {
-        return Err(source.at(topics, "expected at least one topic"));
+    if !TOPICS.contains(topics.get_ref()) {
+        return Err(source.at(topics, "expected at least one topic, and at most 512"));
     }
     if !DATA_BYTES.contains(&least) || !DATA_BYTES.contains(&most) {
-        return Err(source.at(topics, "expected `tx_bytes` from 16 to 999900 for payments"));
+        return Err(source.at(topics, "expected `tx_bytes` from 16 to 999500 for payments"));
     }
     if let Some(key) = resent_share.as_ref().filter(|it| it.get_ref().0 > 1.0) {
         return Err(source.at(key, "expected a share from 0 to 1"));
@@ -99,6 +101,9 @@ pub(super) fn payee(source: &Source, reader: &file::Reader) -> Result<PayeeTerms
     }
     if let Some(key) = mbps.as_ref().filter(|it| it.get_ref().0 == 0.0) {
         return Err(source.at(key, "expected a rate above 0"));
+    }
+    if let Some(key) = topic.as_ref().filter(|it| it.get_ref() >= TOPICS.end()) {
+        return Err(source.at(key, "expected a topic from 0 to 511"));
     }
     Ok(PayeeTerms {
         topic: topic.as_ref().map(|it| *it.get_ref()),
