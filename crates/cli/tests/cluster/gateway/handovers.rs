@@ -17,13 +17,13 @@ const FILE: &str = ".tidelog/cluster.toml";
 const HANDOVERS: &str = "state/handovers";
 
 /// Applications that each pay one key after another. A gateway that stays up may refuse none of them.
-struct Load {
+pub struct Load {
     stops: Arc<AtomicBool>,
     applications: Vec<JoinHandle<Vec<(String, Value)>>>,
 }
 
 impl Load {
-    fn start(app: &App, name: &'static str) -> Self {
+    pub fn start(app: &App, name: &'static str) -> Self {
         let stops = Arc::<AtomicBool>::default();
         let application = |number| {
             let (app, stops, mut paid) = (app.clone(), stops.clone(), Vec::new());
@@ -45,7 +45,7 @@ impl Load {
         Self { applications: (0..4).map(application).collect(), stops }
     }
 
-    async fn end(self) -> BTreeMap<String, Value> {
+    pub async fn end(self) -> BTreeMap<String, Value> {
         self.stops.store(true, Relaxed);
         join_all(self.applications).await.into_iter().flat_map(Result::unwrap).collect()
     }

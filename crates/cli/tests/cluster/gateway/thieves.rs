@@ -19,7 +19,7 @@ fn stolen_key(cluster: &Cluster) -> PayerSigner {
 }
 
 /// Takes the account over with the last counter there is, and has `batches` count, each with the longest `elapsed`.
-async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
+pub async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
     let (committee, signer) = (committee(cluster), stolen_key(cluster));
     let counting = Counting::of(&*committee);
     let mut carrier = direct(cluster, 3).chains().carry(ValidatorId(3)).unwrap();
