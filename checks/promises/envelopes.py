@@ -1,7 +1,7 @@
 """Envelopes and batches, written afresh from rules X14, F3 and P1 of docs/protocol.md.
 
 The Python package has them too. The judge does not use those, so that it can disagree with them.
-No client of the check sends a sealed envelope, or one with a deadline before protocol 5.
+`sealing.py` opens the sealed ones first. No client of the check sends a deadline before protocol 5.
 """
 
 from io import BytesIO

@@ -11,14 +11,17 @@ import time
 from base64 import b64decode
 from contextlib import closing, suppress
 from functools import partial
+from heapq import merge
 from itertools import count
+from operator import itemgetter
 from zlib import crc32
 
 from promises import envelopes, messages
 from promises.harness.clocks import from_text
-from promises.harness.record import Log, block, body, row, shown, summary
+from promises.harness.record import Log, block, body, row, shown, shown_sealed, summary
 from promises.harness.world import PORT
 from promises.messages import READ, SUBMIT, submit_request, submit_response
+from promises.sealing import is_sealed
 from promises.wire import Stream, call, get
 
 OUTCOMES = {200: "saved", 400: "invalid", 404: "absent", 410: "cancelled", 422: "conflict"}
@@ -123,6 +126,8 @@ def checksums(entries) -> list:
 
     def checksum(it):
         key, topics = (it.get("key") or "").encode(), map(str.encode, it.get("topics") or ())
+        if "data" not in it:
+            return shown_sealed(it["payer"], topics)
         deadline = from_text(it.get("not_after"))
         return shown(crc32(b64decode(it["data"])), it.get("payer"), key, topics, deadline)
 
@@ -156,10 +161,15 @@ def read(
         path, view = f"{path}&unsigned=true", "gateway, unsigned"
     current_at = world.now() if current else None
     if page := get(port, path, headers={} if is_gateway else world.auth(source), timeout=timeout):
-        slots, ends = checksums(page["entries"]), (page["next"], page["retrieved"])
+        listed = merge(page["entries"], page.get("unreadable", []), key=itemgetter("slot", "index"))
+        slots, ends = checksums(listed), (page["next"], page["retrieved"])
         note_read(world, view, source, start, slots, topic, current_at, *ends)
         note_times(world, source, page["entries"])
     return page
+
+
+def account_in(header: dict) -> int | None:
+    return header.get("part", {}).get("payer", {}).get("account")
 
 
 def read_batches(world, node, start, limit, log: Log | None = None) -> dict | None:
@@ -179,7 +189,8 @@ def read_batches(world, node, start, limit, log: Log | None = None) -> dict | No
             unclean.add(slot)
             continue
         found = envelopes.transactions(b64decode(it["body"]["batch"]), it["header"]["count"])
-        rows += [row(slot, index, raw) for index, raw in found]
+        account = account_in(it["header"])
+        rows += [row(slot, at, raw, world.opener.open(account, raw)[0]) for at, raw in found]
     # A liar's batch that is mended or invalid is taken as this validator reads it.
     while unclean:
         if not (plain := read(world, node, first := min(unclean), 1000)) or plain["next"] <= first:
@@ -313,6 +324,11 @@ def try_receipt(world, node, slot, index) -> dict | None:
     """Returns it if it verifies. The judge knows whether that position must have one, or none."""
     receipt = get(PORT + node, f"/v1/receipts/{slot}/{index}", headers=world.auth(node))
     said = receipt and verify(world, receipt)
+    # A node has no view key, and so gives no disclosure.
+    if said and is_sealed(raw := b64decode(receipt["transaction"])):
+        world.expect("G18", "`verify` shows a key without a disclosure", said.get("key"), None)
+        receipt["disclosure"] = world.opener.open(said["account"], raw)[1]
+        said = verify(world, receipt)
     where = {"slot": slot, "index": index}
     facts = {key: (said or {}).get(key) for key in ("payer", "reason")}
     world.note("verified", passes=bool(said), **facts, **where)

@@ -1,11 +1,10 @@
-"""A member who reads the log, and sends to validators whatever may pass for another's payment."""
+"""A member who opens the log, and sends to validators whatever may pass for another's payment."""
 
 from base64 import b64decode
 from zlib import crc32
 
-from promises.envelopes import Envelope
+from promises.envelopes import Envelope, decode, transactions
 from promises.harness import clients
-from promises.harness.clocks import from_text
 from promises.harness.record import body
 from promises.harness.world import PORT
 from promises.wire import call, get
@@ -16,16 +15,18 @@ def forger(world, dice, nodes):
     for number in clients.turns(world, 0.3):
         node = dice.choice(world.mirrors or nodes)
         start = max(0, world.status(node).get("retrieved", 0) - dice.choice([20, 500]))
-        page = get(
-            PORT + node, f"/v1/log?from={start}&limit=200", headers=world.auth(node), timeout=2
-        )
-        if not page or not (seen := [it for it in page["entries"] if it.get("payer")]):
+        path = f"/v1/log?from={start}&limit=200&proofs=true"
+        page = get(PORT + node, path, headers=world.auth(node), timeout=2) or {}
+        slots = [it for it in page.get("proofs", []) if it["body"].get("batch")]
+        if not (signed := [it for it in slots if clients.account_in(it["header"]) is not None]):
             continue
-        it = dice.choice(seen)
-        topics = tuple(map(str.encode, it["topics"]))
-        deadline = from_text(it.get("not_after")) or None
-        victim = Envelope(it["key"].encode(), topics, b64decode(it["data"]), not_after=deadline)
-        forged = dice.choice(list(_forgeries(victim, number, dice)))
+        header, batch = (it := dice.choice(signed))["header"], b64decode(it["body"]["batch"])
+        if not (found := [raw for _, raw in transactions(batch, header["count"])]):
+            continue
+        opened, _ = world.opener.open(clients.account_in(header), copy := dice.choice(found))
+        if not (victim := decode(opened)):
+            continue
+        forged = dice.choice([copy, *_forgeries(victim, number, dice)])
         world.note("forged", whole=crc32(forged))
         node = dice.choice(nodes)
         call(PORT + node, "/v1/transactions", forged, world.auth(node), timeout=2)

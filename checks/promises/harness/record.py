@@ -15,7 +15,8 @@ from zlib import crc32
 from promises import envelopes
 
 # `whole` and `data` are checksums. A plain transaction has no `key`, and is its own data.
-Row = namedtuple("Row", "slot index size whole data name key topics cancels not_after")
+# `size` and `whole` are of the bytes in the log, and the rest of what those hold once opened.
+Row = namedtuple("Row", "slot index size whole data name key topics cancels not_after is_sealed")
 # By slot: each batch's header, and the marks of those that the validators say count (rule X5).
 # By its first slot: each `Block` that has one.
 Log = namedtuple("Log", "rows headers marks blocks")
@@ -30,11 +31,12 @@ def body(name, size):
     return (unit * (size // len(unit) + 1))[:size]
 
 
-def row(slot, index, raw):
-    key, topics, data, cancels, not_after = envelopes.decode(raw) or (None, (), raw, False, None)
+def row(slot, index, raw, opened=None):
+    clear = opened or raw
+    key, topics, data, cancels, not_after = envelopes.decode(clear) or (None, (), raw, False, None)
     name = data[:80].partition(b"|")[0].decode("latin-1")
     checksums = crc32(raw), crc32(data)
-    return Row(slot, index, len(raw), *checksums, name, key, topics, cancels, not_after)
+    return Row(slot, index, len(raw), *checksums, name, key, topics, cancels, not_after, clear != raw)
 
 
 def block(it: dict) -> Block:
@@ -49,6 +51,11 @@ def shown(data: int, payer: str | None, key: bytes | None, topics, not_after=Non
     if not payer:
         return data
     return crc32(b"\0".join([payer.encode(), key, b"%d" % (not_after or 0), *topics]), data)
+
+
+def shown_sealed(payer: str, topics) -> int:
+    """The same for a sealed payment, of which a node shows no more."""
+    return shown(0, payer, b"", topics)
 
 
 def summary(entries):

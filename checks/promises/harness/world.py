@@ -19,6 +19,7 @@ from pathlib import Path
 from promises.harness.credentials import bearer, certify, listed_client
 from promises.harness.disks import copy, mount
 from promises.harness.processes import Processes, run, until
+from promises.sealing import Opener
 from promises.wire import CERTIFICATES, call, get
 
 # The validators of most scenarios. What serves other sizes too goes by `World.nodes`.
@@ -167,6 +168,9 @@ class World(Processes):
             text += f'client = "{self.url(node)}"\n'
         self.cluster.write_text(text)
         self.note("cluster", file=text)
+        self.opener = Opener(self.cluster)
+        if self.opener.pairs:
+            os.environ["TIDELOG_VIEW_KEYS"] = str(self.opener.file)
         self.settings, self.chunk_budget = settings, (SMALL_CHUNKS_MB if is_small else 1024) * 10**6
 
         for node in self.nodes:
@@ -383,6 +387,12 @@ class World(Processes):
         words += ["--dir", folder or self.root / name, "--payer-key", self.payer_key(account, key)]
         words += [*flags, node] if "--via" in flags else [*flags, "--node", node]
         return self.spawn(name, self.program_of.get(name, self.tidelog), *words, env=env)
+
+    def share_view_keys(self, folder: Path):
+        """Gives every reader the view keys in a payer's `folder`."""
+        with open(self.opener.file, "a") as shared:
+            shared.write((folder / "view.keys").read_text())
+        self.opener.reload()
 
     def payer_key(self, account: int, key="payer") -> Path:
         return self.cluster.parent / f"payer-{account}/{key}.key"

@@ -16,8 +16,9 @@ LEASE = b"tidelog/leavers/"
 MOST_RECEIPTS = 150
 # For each view that a page was read in: the promises at stake, those that a topic adds, and what it
 # shows. That is the "log" as it is, its "payments", or as "entries" those and all that is plain.
+# A node shows the latter "unopened".
 VIEWS = {
-    "validator": ("G2 G3 C2 C3", "", "entries"),
+    "validator": ("G2 G3 C2 C3", "", "unopened"),
     "batches": ("G2 G3 C2 C3", "", "log"),
     "gateway": ("P4 G13", "G14", "payments"),
     "gateway, unsigned": ("P4 G13", "G14", "entries"),
@@ -63,6 +64,12 @@ def nothing_is_invented(history):
         size = history.sizes.get(it.name)
         was_sent = it.cancels or size is not None and it.data == crc32(body(it.name, size))
         yield "G9", not was_sent and f"nobody sent what is at {it.slot}.{it.index}: {it.name!r}"
+
+
+def payments_are_sealed(history):
+    for it in history.log:
+        if it.slot in history.counted and history.epochs.of_slot(it.slot)["parties"]:
+            yield "G18", not it.is_sealed and f"{it.slot}.{it.index} is in the clear, or is broken"
 
 
 def marks_are_true(history):
@@ -147,7 +154,8 @@ def receipts_are_true(history):
         claimed = row(receipt["slot"], receipt["index"], b64decode(receipt["transaction"]))
         is_plain = it.get("account") is None
         kinds = [KINDS[None], KINDS["plain"]] if is_plain else [COUNTED + it["account"]]
-        is_true = found in (None, claimed) and kind_proven(history.epochs, receipt) in kinds
+        is_found = not found or (found.slot, found.index, found.size, found.whole) == claimed[:4]
+        is_true = is_found and kind_proven(history.epochs, receipt) in kinds
         promises = "C1 G1 N18 N22" if it.get("by_python") else "C1 G1 N18"
         yield promises, not is_true and f"the receipt of {it['slot']}.{it['index']} is false"
 
@@ -179,6 +187,7 @@ def entries_name_their_account(history):
 RULES = [
     saved_stays,
     nothing_is_invented,
+    payments_are_sealed,
     marks_are_true,
     plain_answers_are_true,
     reads_are_the_log,

@@ -9,14 +9,20 @@ from promises.judge.proofs import block_hash, digest_of, most_faulty, signers, s
 
 # The kind of statement that ends an epoch.
 HANDOVER = 11
+# The name and the version of that part of a charter.
+PARTIES_PART = b"\7parties\1"
 
 
 class Epochs:
-    """Each epoch is shaped like a cluster file. Its `end` is the first slot of the next."""
+    """Each epoch is shaped like a cluster file. Its `end` is the first slot of the next.
+
+    Its `parties` are the body of that part of its charter, and were last `changed_in` that epoch.
+    """
 
     def __init__(self, founding: dict, proofs: list[dict]):
         protocol, hashed = founding.get("rules", {}).get("protocol", 1), founding.get("fingerprint")
-        self.all = [founding | {"protocol": protocol, "hash": hashed, "end": inf}]
+        parties = {"parties": _founders_parties(founding), "changed_in": 0}
+        self.all = [founding | parties | {"protocol": protocol, "hash": hashed, "end": inf}]
         for proof in proofs:
             old, new, block = self.all[-1], _charter(b64decode(proof["charter"])), proof["block"]
             statement = statement_hash(old, HANDOVER, block_hash(block), new["hash"])
@@ -43,9 +49,26 @@ class Epochs:
         return holders[seat]["id"] if seat < len(holders) else None
 
 
+def _founders_parties(founding: dict) -> bytes:
+    """Every number in it takes one byte, since the check lists few parties."""
+
+    def text(it: str) -> bytes:
+        return bytes([len(it)]) + it.encode()
+
+    parties = sorted(founding.get("party", []), key=lambda it: it["name"])
+    if not parties:
+        return b""
+    body = bytes([0, founding["rules"].get("refuse_other_topics", False), len(parties)])
+    for it in parties:
+        topics = sorted(it.get("topics", []))
+        body += text(it["name"]) + bytes.fromhex(it["view_key"]) + bytes([len(topics)])
+        body += b"".join(map(text, topics))
+    return body
+
+
 def _charter(data: bytes) -> dict:
-    """Its fields as far as the payers."""
-    read = BytesIO(data).read
+    """Its fields as far as the payers, and its parties."""
+    read = (stream := BytesIO(data)).read
 
     def number() -> int:
         total = 0
@@ -69,4 +92,10 @@ def _charter(data: bytes) -> dict:
     it = {"fingerprint": read(32).hex(), "epoch": number(), "previous": read(32).hex()}
     it["protocol"], _window_and_leader_views = number(), read(2)
     it["validator"], _coin_key, it["payer"] = several(seat), read(number()), several(payer)
+    it["parties"], it["changed_in"] = b"", 0
+    if (start := data.find(PARTIES_PART, stream.tell())) >= 0:
+        stream.seek(start + len(PARTIES_PART))
+        it["parties"] = read(number())
+        stream.seek(stream.tell() - len(it["parties"]))
+        it["changed_in"] = number()
     return it | {"hash": digest_of(b"tidelog/charter/", data)}

@@ -154,6 +154,8 @@ def about_payments(forge: Forger):
     yield "G13", "a batch counts beside its chain", forge.change_part(paid, previous="00" * 32)
     yield "G13", "a batch lacks its mark", forge.with_log(marks=unmarked)
     yield "G14", "a topic lacks a payment", forge.thin_page("library", topic="a")
+    if forge.row_at(paid).is_sealed:
+        yield "G18", "a payment is in the clear", forge.change_row(paid, is_sealed=False)
     yield "P1", "a key is paid twice", forge.repeat_row(paid)
     yield "P1", "a key is paid and cancelled", forge.repeat_row(paid, cancels=True)
     yield "P2", "a key stays pending", forge.change(insisted, done=False)

@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from itertools import accumulate
 
-from promises.harness.record import Log, shown
+from promises.harness.record import Log, shown, shown_sealed
 from promises.judge.epochs import Epochs
 from promises.judge.proofs import follow_chains
 
@@ -60,10 +60,13 @@ class History:
         # Among the latter, an expired payment `cancels` too, and keeps its `not_after`.
         # What readers are shown, each with its checksum: payments, and those with all that is plain.
         self.payments, self.entries = [], []
+        # The latter as a node shows them, which opens nothing.
+        self.unopened = []
         for it in filter(self.means_something, self.log):
             if (account := self.account_at(it.slot)) is None or it.key is None:
                 self.copies[it.name].append(it)
                 self.entries.append(it)
+                self.unopened.append(it)
                 continue
             it = it._replace(cancels=True) if self.has_expired(it) else it
             self.records[account, it.key.decode(errors="replace")].append(it)
@@ -71,6 +74,8 @@ class History:
                 data = shown(it.data, self.payers[account], it.key, it.topics, it.not_after)
                 self.payments.append(entry := it._replace(data=data))
                 self.entries.append(entry)
+                sealed = it._replace(data=shown_sealed(self.payers[account], it.topics))
+                self.unopened.append(sealed if it.is_sealed else entry)
 
     def account_at(self, slot: int) -> int | None:
         return self.counted[slot]["account"] if slot in self.counted else None

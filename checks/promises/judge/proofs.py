@@ -96,7 +96,10 @@ def _payers_fingerprint(cluster):
     for payer in payers:
         fields += [payer["account"], digest_of(payer["name"].encode()), len(payer["key"])]
         fields += [field for key in payer["key"] for field in _pick(key, "number public")]
-    return digest_of(b"tidelog/payers/", len(payers), *fields)
+    of_payers = digest_of(b"tidelog/payers/", len(payers), *fields)
+    if not cluster["parties"]:
+        return of_payers
+    return digest_of(b"tidelog/with-parties/", of_payers, cluster["parties"])
 
 
 def _to_checkpoint(_, receipt):
@@ -153,7 +156,7 @@ def _digest_that_may_count(cluster: dict, header: dict) -> str | None:
     """As `_signed_digest`, if the batch also has its epoch's format and names the present parties."""
     context = header["part"]["payer"].get("context")
     has_format = bool(context) == (cluster["protocol"] >= 5)
-    names_parties = not context or header["length"] == 0 or context["parties"] == 0
+    names_parties = not context or header["length"] == 0 or context["parties"] == cluster["changed_in"]
     return _signed_digest(cluster, header) if has_format and names_parties else None
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 from promises import envelopes
 from promises.harness import processes
 from promises.harness.record import Recorder
+from promises.sealing import Opener
 from promises.wire import get
 
 PORT, NODES = 22000, range(4)
@@ -118,15 +119,17 @@ class Rig:
             str(node),
         ]
         words += ["--current", "--copies", "--json", "--from", str(first), "--limit", str(limit)]
+        opener = Opener(self.cluster)
         for _ in range(3):
             log, reader = (
                 {},
                 subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE),
             )
             for entry in (json.loads(line) for line in reader.stdout if line.endswith(b"\n")):
-                envelope = envelopes.decode(data := b64decode(entry["data"]))
-                counts = envelope and isinstance(entry.get("kind"), dict)
-                key = envelope.key.decode() if counts else None
+                data, kind, key = b64decode(entry["data"]), entry.get("kind"), None
+                if isinstance(kind, dict):
+                    envelope = envelopes.decode(opener.open(kind["counted"], data)[0])
+                    key = envelope and envelope.key.decode()
                 log[entry["slot"], entry["index"]] = Entry(entry_id(data), key)
             if reader.wait() == 0 or log:
                 break

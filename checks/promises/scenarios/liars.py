@@ -4,6 +4,7 @@ Or a reader's cluster file lies about the payers (N46).
 """
 
 import json
+import os
 import re
 import threading
 import time
@@ -68,7 +69,8 @@ def lying_port(world):
 
 def _client(cluster, nodes=NODES):
     """A new one for each call, so that each begins at the liar."""
-    return tidelog.Client(cluster, list(nodes), timeout=CALL_ENDS_WITHIN)
+    view_keys = [os.environ["TIDELOG_VIEW_KEYS"]]
+    return tidelog.Client(cluster, list(nodes), timeout=CALL_ENDS_WITHIN, view_keys=view_keys)
 
 
 def _note_saved(world, name, sent, saved=None):

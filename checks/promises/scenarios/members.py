@@ -243,7 +243,9 @@ def new_payers(world):
 
 def _make_payer(world, account: int, folder) -> str:
     words = f"payer-{account}", "--dir", folder, "--exchange", folder
-    return operate(world, "found", "payer", *words, promises="N54")
+    file = operate(world, "found", "payer", *words, promises="N54")
+    world.share_view_keys(folder)
+    return file
 
 
 def former_keys(world):
