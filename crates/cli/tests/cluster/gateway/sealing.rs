@@ -196,7 +196,11 @@ async fn a_thiefs_broken_payments_use_up_no_key_and_do_not_stop_the_spare() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_that_pays_in_the_clear_seals_from_the_charter_that_lists_parties() {
-    let mut cluster = Cluster::created_in_the_clear(4);
+    let mut cluster = Cluster::created(4);
+    let file = cluster.path(".tidelog/cluster.toml");
+    let mut founding: toml_edit::DocumentMut = fs::read_to_string(&file).unwrap().parse().unwrap();
+    founding.remove("party").unwrap();
+    fs::write(file, founding.to_string()).unwrap();
     cluster.start_all();
     let (_gateway, app) = start(&cluster, &[]);
     let (stopped, other) = start_in(&cluster, "other", 1, &OTHER_FIRM);
