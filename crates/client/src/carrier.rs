@@ -8,7 +8,9 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, channel::mpsc, stream};
 use tidelog_api::carry_response::Event;
 use tidelog_api::{CarryRequest, CarryResponse, MAX_SMALL_RESPONSE_BYTES};
-use tidelog_core::{CarryEvent, Committee, Counting, Digest, SignedBatch, ValidatorId, Verifier};
+use tidelog_core::{
+    CarryEvent, Committee, Counting, Digest, DropReason, SignedBatch, ValidatorId, Verifier,
+};
 
 use crate::Error;
 use crate::audit::Auditor;
@@ -25,6 +27,8 @@ pub struct Carrier {
     answers: BoxStream<'static, Result<(CarryResponse, Arc<Committee>), Error>>,
     /// How many sendings of each batch are unanswered.
     unanswered: BTreeMap<Digest, usize>,
+    /// The `parties` that its first batch with payments has named.
+    parties: Option<u64>,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -42,6 +46,7 @@ impl Carrier {
             batches,
             answers: renewal.apply(stream::once(call).try_flatten(), acked).boxed(),
             unanswered: BTreeMap::new(),
+            parties: None,
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -56,6 +61,8 @@ impl Carrier {
     pub fn send(&mut self, batch: SignedBatch) {
         let digest = batch.header.digest(&Counting::of(&*self.committee));
         *self.unanswered.entry(digest).or_default() += 1;
+        let context = batch.header.part.context.filter(|_| batch.header.length > 0);
+        self.parties = self.parties.or(context.map(|it| it.parties));
         self.sent_bytes += batch.bytes.len() as u64;
         // If the stream has broken, `next` says why.
         let _ = self.batches.unbounded_send(batch);
@@ -76,8 +83,16 @@ impl Carrier {
         }
         let may_lag =
             committee.sizes().changes() > 0 && matches!(answer.event, Some(Event::Dropped(_)));
+        let is_outdated =
+            self.parties.is_some_and(|it| it < committee.rules().parties.changed_in());
         self.auditor.enter(committee);
-        self.verify(answer).map_err(|lie| if may_lag { resized() } else { lie.by(validator) })
+        match self.verify(answer) {
+            // That is nobody's fault (rule Y2).
+            Ok(CarryEvent::Dropped(_, DropReason::Invalid)) if is_outdated => {
+                Err(Error::unavailable(validator, "the parties have changed"))
+            }
+            event => event.map_err(|lie| if may_lag { resized() } else { lie.by(validator) }),
+        }
     }
 
     fn verify(&mut self, answer: CarryResponse) -> Result<CarryEvent, Lie> {

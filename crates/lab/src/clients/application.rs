@@ -20,7 +20,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::channel::mpsc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use tidelog_core::{Account, Position, Receipt, Slot, Timestamp};
+use tidelog_core::{Account, Meaning, Position, Receipt, Slot, Timestamp};
 use tidelog_gateway::api::gateway_client::GatewayClient;
 use tidelog_gateway::api::{
     Outcome, Payment, Reason, State, SubmitRequest, SubmitResponse, TransactionRequest,
@@ -163,7 +163,11 @@ impl Application<'_> {
         cluster.verify(&receipt).with_context(|| format!("the receipt of the late key {key}"))?;
         let (position, time) = (receipt.position(), receipt.slot_time());
         let sum = self.sum(&payment, position, Fate::Expired);
-        let shown = Sum::as_submitted(position, receipt.kind(), time, &receipt.transaction);
+        let Meaning::Expired(account, envelope) = receipt.disclosed(&cluster.committee.id())?
+        else {
+            bail!("the receipt of {position} discloses no late payment under the key {key}");
+        };
+        let shown = Sum::of_envelope(position, account, &envelope, Fate::of(&envelope, time));
         ensure!(
             shown == sum,
             "the receipt of {position} does not show that the key {key} was late"

@@ -14,13 +14,22 @@ use super::harness::*;
 use crate::harness::{Cluster, TIMEOUT};
 
 fn stolen_key(cluster: &Cluster) -> PayerSigner {
-    let key = read_secret(&cluster.path(PAYER[1])).unwrap();
+    key_in(cluster, PAYER[1])
+}
+
+fn key_in(cluster: &Cluster, file: &str) -> PayerSigner {
+    let key = read_secret(&cluster.path(file)).unwrap();
     PayerSigner::new(&Counting::of(&*committee(cluster)), &key).unwrap()
 }
 
 /// Takes the account over with the last counter there is, and has `batches` count, each with the longest `elapsed`.
 pub async fn steal(cluster: &Cluster, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
-    let (committee, signer) = (committee(cluster), stolen_key(cluster));
+    steal_from(cluster, PAYER[1], batches).await
+}
+
+/// The same for the account whose key is in `file`.
+pub async fn steal_from(cluster: &Cluster, file: &str, batches: Vec<Vec<Bytes>>) -> Vec<Slot> {
+    let (committee, signer) = (committee(cluster), key_in(cluster, file));
     let counting = Counting::of(&*committee);
     let mut carrier = direct(cluster, 3).chains().carry(ValidatorId(3)).unwrap();
     let (mut previous, mut slots) = (Digest::ZERO, Vec::new());

@@ -112,7 +112,11 @@ impl Intake<'_> {
             let (counting, store) = (Counting::of(&*verifier), &services.order.store);
             let checked = CheckedBatch::new(&counting, &batch).map_err(|why| {
                 tracing::debug!("dropped a signed batch: {why}");
-                CarryNews::Dropped(digest, DropReason::Invalid)
+                // Its gateway may have heard of a charter first.
+                let is_early =
+                    batch.header.part.context.is_some_and(|it| it.parties > verifier.epoch());
+                let why = if is_early { DropReason::Unavailable } else { DropReason::Invalid };
+                CarryNews::Dropped(digest, why)
             })?;
             match find_counted(store, &*verifier, &batch.header, digest) {
                 Some(slot) => Err(CarryNews::Ordered(digest, slot)),
