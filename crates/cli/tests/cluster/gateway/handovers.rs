@@ -147,7 +147,9 @@ async fn an_added_or_replaced_payer_key_pays_and_one_that_is_struck_off_says_so(
     drop(gateway);
     assert!(refusal(PAYER[1]).contains("the charter of epoch 1 has struck this key off"));
 
-    let (_gateway, app) = start(&cluster, &["--payer-key", "payer-0/payer.key"]);
+    // The payer keeps its view key.
+    let keys = ["--payer-key", "payer-0/payer.key", "--view-keys", ".tidelog/payer-0/view.keys"];
+    let (_gateway, app) = start(&cluster, &keys);
     assert_eq!(app.pay("before", "", "10").await, paid);
     app.pay("after", "", "10").await;
     let (_added, added) = start_in(&cluster, "added", 1, &["--payer-key", "newco/payer.key"]);
@@ -155,7 +157,8 @@ async fn an_added_or_replaced_payer_key_pays_and_one_that_is_struck_off_says_so(
     let payer = |line: &str| serde_json::from_str::<Value>(line).unwrap()["payer"].take();
     assert_eq!(payer(&said), "newco");
     fs::remove_dir_all(cluster.path(HANDOVERS)).unwrap();
-    let log = cluster.ok(&["read", "--current", "--json"]);
+    let keys = ["--view-keys", ".tidelog/view.keys", "--view-keys", "newco/view.keys"];
+    let log = cluster.ok(&[&["read", "--current", "--json"][..], &keys].concat());
     assert_eq!(Vec::from_iter(log.lines().map(payer)), ["payer-0", "payer-0", "newco"]);
 }
 

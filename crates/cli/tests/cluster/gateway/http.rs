@@ -78,8 +78,10 @@ async fn a_gateway_without_a_key_reads_and_refuses_to_pay() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_log_shows_each_payment_once_from_any_slot_and_by_topic() {
     let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &[]);
-    let (_other_gateway, other_firm) = start_in(&cluster, "other", 1, &OTHER_FIRM);
+    let all_keys = ["--view-keys", ".tidelog/view.keys"];
+    let (_gateway, app) = start(&cluster, &all_keys);
+    let (_other_gateway, other_firm) =
+        start_in(&cluster, "other", 1, &[OTHER_FIRM, all_keys].concat());
     let plain = direct(&cluster, 3).submit("plain".into()).await.unwrap().position;
     let mut expected = vec![(plain, "plain".to_owned())];
     for (app, key, query, data) in [
@@ -120,6 +122,7 @@ async fn the_log_shows_each_payment_once_from_any_slot_and_by_topic() {
 async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &[]);
+    assert_eq!(insist(app.get("/readyz")).await.0, 200);
     let no_key = app.http.post(format!("{}/v1/transactions", app.address)).body("x");
     let nine_topics = (0..9).fold("?".to_owned(), |query, it| format!("{query}&topic={it}"));
     for (request, expected) in [
@@ -131,6 +134,7 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         (app.post("k", "?topik=a", "x"), 400),
         (app.post("k", &nine_topics, "x"), 400),
         (app.post("k", "", vec![b'x'; 999_988]), 413),
+        (app.post("k", "", vec![b'x'; 999_586]), 413),
         (app.post("k", "", vec![b'x'; 9_000_000]), 413),
         (app.get("/v1/log?curent=true"), 400),
         (app.get("/v1/log?from=-1"), 400),
@@ -143,7 +147,7 @@ async fn a_wrong_request_gets_a_problem_document_and_takes_no_key() {
         let (status, problem) = send(request).await;
         assert_eq!((status, &problem["status"]), (expected, &json!(expected)), "{problem}");
     }
-    let largest = "x".repeat(999_987);
+    let largest = "x".repeat(999_585);
     app.pay("k", "", &largest).await;
     assert!(app.log(0, "").await.into_iter().map(|(_, data)| data).eq([largest]));
 }

@@ -174,10 +174,6 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     expect_all(guarded().map(|it| (429, it.bearer_auth("busy"))).collect()).await;
 
     api.expect(200, post("paid", "10").header(NOT_AFTER, "9999-01-01T00:00:00Z")).await;
-    // A thief's payment to payer-0 is broken for `app`, and one with no topic is foreign to it.
-    let junk = |topics: &[u8]| [b"\xfftidekey\x03", topics, &[0; 80]].concat().into();
-    let batch = vec![junk(b"\x01\x07payer-0"), junk(b"\0")];
-    steal_from(&cluster, ".tidelog/payer-2/payer.key", vec![batch]).await;
     expect_all(vec![
         (200, get("/v1/transactions/paid")),
         (200, get("/v1/transactions?key=paid")),
@@ -221,6 +217,12 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     cluster.start_all();
     api.expect(410, hasty.post("later", "", "10")).await;
     api.expect(200, hasty.get("/v1/transactions/later")).await;
+
+    // A thief's payment to payer-0 is broken for `app`, and one with no topic is foreign to it.
+    let junk = |topics: &[u8]| [b"\xfftidekey\x03", topics, &[0; 80]].concat().into();
+    let batch = vec![junk(b"\x01\x07payer-0"), junk(b"\0")];
+    steal_from(&cluster, OTHER_FIRM[1], vec![batch]).await;
+    api.expect(200, get("/v1/log?current=true")).await;
 
     assert_eq!(api.unseen(""), [""; 0]);
 }

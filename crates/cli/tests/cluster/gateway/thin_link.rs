@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rustix::process::Signal;
+use tidelog_core::Receipt;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Barrier, Mutex};
@@ -89,8 +90,8 @@ async fn a_dropped_batch_that_takes_longer_than_a_request_gives_its_receipt_to_a
     assert!(app.state("large").await["receipt"] == paid["receipt"]);
 }
 
-/// The URL of a link to validator 0 that garbles the first long run of ones. Before that, it waits twice at `gate`.
-async fn garbling_link(cluster: &Cluster, gate: Arc<Barrier>) -> String {
+/// The URL of a link to validator 0 that garbles the first copy of these `bytes`. Before that, it waits twice at `gate`.
+async fn garbling_link(cluster: &Cluster, bytes: [u8; 100], gate: Arc<Barrier>) -> String {
     let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.client_port(0));
     let url = format!("http://{}", listener.local_addr().unwrap());
     let gate = Arc::new(Mutex::new(Some(gate)));
@@ -102,13 +103,12 @@ async fn garbling_link(cluster: &Cluster, gate: Arc<Barrier>) -> String {
             tokio::spawn(async move {
                 let mut buffer = vec![0; 1 << 16];
                 while let length @ 1.. = far.0.read(&mut buffer).await? {
-                    if let Some(run) =
-                        buffer[..length].windows(100).position(|it| it == [b'1'; 100])
+                    if let Some(run) = buffer[..length].windows(100).position(|it| it == bytes)
                         && let Some(gate) = gate.lock().await.take()
                     {
                         gate.wait().await;
                         gate.wait().await;
-                        buffer[run + 50] = b'2';
+                        buffer[run + 50] ^= 1;
                     }
                     near.1.write_all(&buffer[..length]).await?;
                 }
@@ -127,7 +127,10 @@ async fn the_failure_of_an_abandoned_download_is_not_the_answer_to_the_next_requ
     let paid = app.pay("key", "", &"1".repeat(10_000)).await;
     drop(gateway);
     std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
-    let (_gateway, app) = start(&cluster, &["--via", &garbling_link(&cluster, gate.clone()).await]);
+    let receipt: Receipt = serde_json::from_value(paid["receipt"].clone()).unwrap();
+    let link =
+        garbling_link(&cluster, *receipt.transaction.first_chunk().unwrap(), gate.clone()).await;
+    let (_gateway, app) = start(&cluster, &["--via", &link]);
     let ask = || send(app.get("/v1/transactions/key"));
     let ((status, _), _) = tokio::join!(ask(), async {
         tokio::time::timeout(TIMEOUT, gate.wait()).await.expect("the batch is downloaded")
