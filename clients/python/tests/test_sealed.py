@@ -1,12 +1,22 @@
-"""Opening sealed payments (rules Y3 to Y6), by the published vectors."""
+"""Opening sealed payments (rules Y3 to Y6), by the published vectors and in a live cluster."""
 
 import json
+from datetime import timedelta
 from pathlib import Path
 from typing import Any
 
 import pytest
 
-from tidelog import Cluster, LacksViewKey, Unproven, ViewKeys, verify_payment
+from tidelog import (
+    Client,
+    Cluster,
+    Gateway,
+    LacksViewKey,
+    Refused,
+    Unproven,
+    ViewKeys,
+    verify_payment,
+)
 from tidelog.envelopes import Envelope
 from tidelog.parties import Parties
 from tidelog.sealing import unseal
@@ -71,3 +81,41 @@ def test_view_keys_stand_in_for_a_disclosure_and_a_missing_one_is_named(tmp_path
             verify_payment(cluster, bare, view_keys=ViewKeys([other]))
         with pytest.raises(Unproven, match="has no disclosure"):
             verify_payment(cluster, bare, view_keys=ViewKeys([stranger]))
+
+
+def test_only_the_parties_of_a_payment_read_it_and_a_statement_discloses_it(local: Any) -> None:
+    local.start_gateway()
+    gateway, keys = Gateway(local.gateway), local.folder / ".tidelog/payer-1/view.keys"
+    own = gateway.pay("own", b"1", topics=["payer-1", "payer-0"])
+    hidden, paid = gateway.pay("hidden", b"2"), gateway.pay("invoice", b"3", to="payer-1")
+    assert (own.readers, hidden.readers, paid.readers) == (
+        ("payer-0", "payer-1"),
+        ("payer-0",),
+        ("payer-1",),
+    )
+    with pytest.raises(Refused, match="400"):
+        gateway.pay("lost", b"4", to="nobody")
+
+    assert own.time and paid.time
+    end, unreadable = paid.time + timedelta(milliseconds=1), []
+    entries = [
+        *Client(local.cluster, view_keys=[keys]).entries(until=end, on_unreadable=unreadable.append)
+    ]
+    assert [it.key for it in entries] == ["own", "invoice"]
+    assert entries[1].disclosure == bytes.fromhex(paid.receipt["disclosure"])
+    assert [(it.slot, it.payer, it.reason) for it in unreadable] == [
+        (hidden.slot, "payer-0", "foreign")
+    ]
+    stranger = Client(local.cluster, view_keys=[])
+    with pytest.raises(LacksViewKey, match="no view key"):
+        next(stranger.entries(topic="payer-1"))
+    with pytest.raises(Unproven, match="has no disclosure"):
+        verify_payment(local.cluster, stranger.receipt(paid.slot, paid.index).receipt)
+
+    period = f"--since={own.time.isoformat()}", f"--until={end.isoformat()}"
+    (path := local.folder / "statement").write_text(
+        local.run("statement", "--topic=payer-1", *period)
+    )
+    stated: list[object] = []
+    assert stranger.verify_statement(path, stated.append).sealed == 0
+    assert stated == entries

@@ -36,14 +36,24 @@ impl ViewKeyChoice {
     pub fn apply<'a>(
         &self,
         others: impl IntoIterator<Item = &'a Path>,
-        options: Options,
+        mut options: Options,
     ) -> Result<Options> {
         let mut files = self.view_keys.clone();
         // A client passes over a file that does not exist.
         files.iter().try_for_each(|path| ViewKeyFile::read(path).map(drop))?;
         if files.is_empty() {
             files.extend(others.into_iter().map(|it| it.with_file_name(ViewKeyFile::NAME)));
-            files = files.iter().find(|it| it.exists()).cloned().map_or(files, |it| vec![it]);
+            if let [first, others @ ..] = &Vec::from_iter(files.iter().filter(|it| it.exists()))[..]
+            {
+                // New payer keys come with a new file, and the party's earlier keys may be in the other.
+                let own = ViewKeyFile::read(first)?.keys;
+                let others =
+                    others.iter().flat_map(|it| ViewKeyFile::read(it)).flat_map(|it| it.keys);
+                options
+                    .view_keys
+                    .extend(others.filter(|key| own.iter().any(|it| it.party == key.party)));
+                files = vec![(*first).clone()];
+            }
         }
         Ok(Options { view_key_files: files, sealed: self.sealed, ..options })
     }

@@ -56,11 +56,13 @@ class Paid:
     """The position of a payment that counts, and the receipt to hand to its payee.
 
     `time` is that of its block, and `not_after` is the deadline that it has kept, if it had one.
+    If it is sealed, only its payer and the parties in `readers` can read it.
     """
 
     slot: int
     index: int
     receipt: Json = field(repr=False)
+    readers: tuple[str, ...] = field(default=(), kw_only=True, compare=False)
     time: datetime | None = field(default=None, kw_only=True, compare=False)
     not_after: datetime | None = field(default=None, kw_only=True, compare=False)
 
@@ -124,13 +126,21 @@ class Gateway:
         self._port, self._timeout = Port(address, token, tls, timeout), timeout
 
     def pay(
-        self, key: str, data: bytes, *, topics: Iterable[str] = (), not_after: Time | None = None
+        self,
+        key: str,
+        data: bytes,
+        *,
+        to: Iterable[str] | str = (),
+        topics: Iterable[str] = (),
+        not_after: Time | None = None,
     ) -> Paid:
         """Waits until the payment is saved. Calling this again with the same key is safe.
 
         That holds for the retention that the charter states, which is 24 hours by default.
         With `not_after` it counts by that time or never. A retry with another deadline, or with none,
         is the same payment, and the first to be ordered holds.
+
+        `to` names one party or several. Each is a topic too, but is refused unless it has an owner.
 
         It raises `Expired` if it was late or is cancelled, and `Refused` with the status 422 if the key
         was used for other data, or without one of these topics. A key has 1 to 255 bytes in UTF-8, no
@@ -144,10 +154,19 @@ class Gateway:
         if key != key.strip(" \t") or not {"\r", "\n", "\0"}.isdisjoint(key):
             raise Refused(400, CHANGED_BY_HTTP)
         self._refuse_if_paid_in_latin_1(key, data)
-        path = "/v1/transactions?" + urlencode([("topic", _one_topic(topic)) for topic in topics])
+        query = [("to", _one_topic(it)) for it in ([to] if isinstance(to, str | bytes) else to)]
+        query += [("topic", _one_topic(topic)) for topic in topics]
+        path = "/v1/transactions?" + urlencode(query)
 
         def paid(answer: Any) -> Paid:
-            return Paid(answer["slot"], answer["index"], answer["receipt"], **_times(answer))
+            readers = tuple(answer.get("readers", []))
+            return Paid(
+                answer["slot"],
+                answer["index"],
+                answer["receipt"],
+                readers=readers,
+                **_times(answer),
+            )
 
         headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
         if (deadline := in_rfc_3339(not_after)) is not None:
@@ -253,10 +272,12 @@ class Gateway:
             return
         if other == key or self.status(key) or not (earlier := self.status(other)):
             return
-        # Without a receipt its data is unknown.
+        # Without a receipt its data is unknown, and so it is without the cluster if it is sealed.
         transaction = b64decode(earlier.receipt["transaction"]) if earlier.receipt else b""
         payment = Envelope.parse(transaction) or UnsignedPayment.parse(transaction)
-        if earlier.state in ("pending", "saved") and (not payment or payment.data == data):
+        is_unknown = not payment or (isinstance(payment, Envelope) and payment.sealed)
+        is_same = is_unknown or (payment and payment.data == data)
+        if earlier.state in ("pending", "saved") and is_same:
             raise Refused(
                 409,
                 f"an earlier version of this package may have paid this under the key {other!r}; "

@@ -4,4 +4,5 @@ mod coin;
 mod consortium;
 mod drafts;
 mod files;
+mod parties;
 mod revocations;

@@ -102,7 +102,11 @@ fn a_cluster_without_payers_is_given_its_list_once_and_keeps_its_identity() {
     let load = || tidelog_core::Cluster::load(&cluster.path("cluster.toml")).unwrap().committee;
     let (id, fingerprint) = (load().id(), cluster.ok(ADD_PAYERS));
     let payers = load().rules().payers.clone();
-    assert_eq!((load().id(), fingerprint.trim()), (id, &*payers.fingerprint().to_string()));
+    assert_eq!(
+        (load().id(), fingerprint.trim()),
+        (id, &*load().rules().payers_fingerprint().to_string())
+    );
+    assert_eq!(load().rules().parties.iter().count(), 3);
     assert_eq!(
         Vec::from_iter(payers.iter().map(|it| &it.name)),
         ["acme", "bolt", "bolt", "Zenith"]

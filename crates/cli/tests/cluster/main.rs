@@ -35,6 +35,7 @@ mod runbooks;
 #[allow(dead_code, reason = "the store's tests use the rest")]
 #[path = "../../../store/tests/store/s3_server.rs"]
 mod s3_server;
+mod secrecy;
 mod signing;
 mod small_disk;
 mod storage;

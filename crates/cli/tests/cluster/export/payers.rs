@@ -1,9 +1,10 @@
-//! The columns `payer`, `account`, `time` and `not_after`.
+//! The columns `payer`, `account`, `time`, `not_after` and `disclosure`.
 
 use super::migrations::with_old_payments;
 use super::postgres::Postgres;
 use super::{Exporter, adopt_as_they_are, create, database, export, refusal};
 use crate::earlier_log::EarlierLog;
+use crate::gateway::harness::start_in;
 use crate::harness::{Cluster, until};
 use crate::signing::{Writer, cancellation, due, payment};
 
@@ -98,4 +99,23 @@ fn a_table_without_the_column_time_gets_it_and_each_later_row_has_its_time() {
     let query =
         format!("SELECT encode(data, 'escape'), time = '{time}' FROM tidelog ORDER BY slot");
     assert_eq!(Vec::from_iter(postgres.query(&query).lines()), ["before|", "after|t"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+async fn a_sealed_payment_has_a_row_with_its_disclosure_only_in_the_tables_of_its_parties() {
+    let cluster = Cluster::running(4);
+    let (postgres, (_gateway, payer)) = (database(&cluster), start_in(&cluster, "outbox", 5, &[]));
+    payer.pay("own", "", "1").await;
+    let paid = payer.pay("invoice", "?to=payer-1", "1000").await;
+    std::fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
+    assert!(refusal(&cluster, &postgres, &[]).contains("--sealed"));
+
+    export(&cluster, &postgres, &["--view-keys", ".tidelog/payer-1/view.keys"]);
+    assert_eq!(rows(&postgres, "tidelog"), ["payer-0|invoice||1000"]);
+    let disclosure = postgres.query("SELECT encode(disclosure, 'hex') FROM tidelog");
+    assert_eq!(disclosure, paid["receipt"]["disclosure"]);
+    create(&cluster, &postgres, &["--table", "stranger"]);
+    export(&cluster, &postgres, &["--table", "stranger", "--sealed"]);
+    assert_eq!(rows(&postgres, "stranger"), [""; 0]);
 }

@@ -88,7 +88,68 @@ impl Drop for Terminal<'_> {
 #[test]
 #[ignore = "needs curl, jq and Python packages: run checks/all"]
 fn the_tutorial_works_as_it_is_written() {
+    follow_the_tutorial(&Cluster::empty(4));
+}
+
+/// Four firms and a payer found a cluster by the ceremony, in the folders that `dev` runs.
+fn founded() -> Cluster {
     let cluster = Cluster::empty(4);
+    let step = |args: &[&str], dir: &str| cluster.ok(&[&["found", "--dir", dir], args].concat());
+    // Seats go by the members' keys, and the pages need validator 0 at the first port.
+    for firm in 0..4 {
+        let addresses = format!("--peer=127.0.0.1:7{firm}01 --client=http://127.0.0.1:7{firm}02");
+        let name = format!("firm-{firm}");
+        step(&Vec::from_iter(["enrol", &name].into_iter().chain(addresses.split(' '))), &name);
+    }
+    step(&["payer", "payer-0"], ".tidelog/payer-0");
+    for name in ["deal", "check", "close", "finish"] {
+        (0..4).for_each(|firm| drop(step(&[name], &format!("firm-{firm}"))));
+    }
+    let mut file = tidelog_core::Cluster::load(&cluster.path("firm-0/cluster.toml")).unwrap();
+    for seat in 0..4 {
+        let (folder, old) = (format!(".tidelog/node-{seat}"), file.addresses[seat].clone());
+        fs::rename(cluster.path(&file.operators[seat].name), cluster.path(&folder)).unwrap();
+        let (peer, client) = (cluster.peer_port(seat), cluster.client_port(seat));
+        for (old, port) in [(old.peer, peer), (old.client, client)] {
+            let old = format!(":{}\"", old.rsplit(':').next().unwrap());
+            cluster.edit(&format!("{folder}/node.toml"), &old, &format!(":{port}\""));
+        }
+        file.addresses[seat].peer = format!("127.0.0.1:{peer}");
+        file.addresses[seat].client = format!("http://127.0.0.1:{client}");
+    }
+    for folder in ["", "node-0/", "node-1/", "node-2/", "node-3/"] {
+        fs::write(cluster.path(&format!(".tidelog/{folder}cluster.toml")), file.to_toml()).unwrap();
+    }
+    assert!(!file.party_lists().newest().is_empty());
+    cluster
+}
+
+#[test]
+#[ignore = "needs curl, jq and Python packages: run checks/all"]
+fn the_tutorial_works_as_it_is_written_on_a_founded_cluster() {
+    follow_the_tutorial(&founded());
+}
+
+#[test]
+fn the_commands_of_the_readme_work_on_a_cluster_of_dev_and_on_a_founded_one() {
+    let readme = Page("../README.md").text();
+    let script = blocks(readme, "sh").nth(1).unwrap().split_once('\n').unwrap().1;
+    let script = script.replace("--follow", "--current");
+    for (mut cluster, last_words) in [
+        (Cluster::created(4), "@payer-0/invoice-1 pay alice 10\n"),
+        (founded(), "!foreign payer-0\n"),
+    ] {
+        cluster.start_all();
+        let _gateway = super::harness::start(&cluster, &[]);
+        let output = File::create(cluster.path("output")).unwrap();
+        assert!(Terminal::open(&cluster, &script, output).shell.0.wait().unwrap().success());
+        let said = fs::read_to_string(cluster.path("output")).unwrap();
+        assert!(said.contains("valid: paid by payer-0 under the key invoice-1"), "{said}");
+        assert!(said.ends_with(last_words), "{said}");
+    }
+}
+
+fn follow_the_tutorial(cluster: &Cluster) {
     let (base, gateway) = (cluster.client_port(0), cluster.spare_port());
     let page =
         PAGE.text().replace(":7400", &format!(":{base}")).replace(":7408", &format!(":{gateway}"));
@@ -100,14 +161,14 @@ fn the_tutorial_works_as_it_is_written() {
     let (dev, steps) = steps.split_first().unwrap();
 
     let script = format!("{} --base-port {base}", dev.command);
-    let mut first = Terminal::open(&cluster, &script, Stdio::piped());
+    let mut first = Terminal::open(cluster, &script, Stdio::piped());
     let said = BufReader::new(first.shell.0.stdout.as_mut().unwrap()).lines();
     dev.check(&Vec::from_iter(said.take(dev.prints.len()).map(Result::unwrap)));
 
     let script: String =
         steps.iter().map(|it| format!("{}\nprintf {DONE}\n", it.command)).collect();
     let output = File::create(cluster.path("output")).unwrap();
-    let mut second = Terminal::open(&cluster, &script, output);
+    let mut second = Terminal::open(cluster, &script, output);
     for (number, step) in steps.iter().enumerate() {
         let mut printed = None;
         until(&format!("`{}` ends", step.command), || {

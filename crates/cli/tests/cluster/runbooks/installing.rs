@@ -106,7 +106,10 @@ async fn an_installed_gateway_pays() {
     let rcgen::CertifiedKey { cert, signing_key } =
         rcgen::generate_simple_self_signed(["gateway.example".into()]).unwrap();
     fs::write(cluster.path("identity.pem"), cert.pem() + &signing_key.serialize_pem()).unwrap();
-    run(&cluster, "cp .tidelog/cluster.toml .tidelog/payer-0/payer.key .; mkdir ports");
+    run(
+        &cluster,
+        "cp .tidelog/cluster.toml .tidelog/payer-0/payer.key .tidelog/payer-0/view.keys .; mkdir ports",
+    );
     fs::write(cluster.path("ports/3.pem"), cert.pem()).unwrap();
     // The usual port may be taken.
     let listen = format!("127.0.0.1:{}", cluster.spare_port());

@@ -269,7 +269,8 @@ async fn a_payer_and_a_mirror_join_and_a_payers_keys_are_replaced() {
     let _mirror = firms.run_and_stay("## A new mirror");
     firms.pass();
     until("the mirror is ready", || get(firms.new_port(), "/readyz").0 == 200);
-    let log = firms.run("tidelog read --current --via acme-m2");
+    let keys = "--view-keys .tidelog/view.keys --view-keys payer/view.keys";
+    let log = firms.run(&format!("tidelog read --current --via acme-m2 {keys}"));
     for payment in ["@payer-0/first 10", "@payer-0/second 20", "@bolt/third 30"] {
         assert_eq!(log.matches(payment).count(), 1, "{log}");
     }
