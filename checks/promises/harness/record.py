@@ -36,7 +36,9 @@ def row(slot, index, raw, opened=None):
     key, topics, data, cancels, not_after = envelopes.decode(clear) or (None, (), raw, False, None)
     name = data[:80].partition(b"|")[0].decode("latin-1")
     checksums = crc32(raw), crc32(data)
-    return Row(slot, index, len(raw), *checksums, name, key, topics, cancels, not_after, clear != raw)
+    return Row(
+        slot, index, len(raw), *checksums, name, key, topics, cancels, not_after, clear != raw
+    )
 
 
 def block(it: dict) -> Block:

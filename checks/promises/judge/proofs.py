@@ -156,7 +156,9 @@ def _digest_that_may_count(cluster: dict, header: dict) -> str | None:
     """As `_signed_digest`, if the batch also has its epoch's format and names the present parties."""
     context = header["part"]["payer"].get("context")
     has_format = bool(context) == (cluster["protocol"] >= 5)
-    names_parties = not context or header["length"] == 0 or context["parties"] == cluster["changed_in"]
+    names_parties = (
+        not context or header["length"] == 0 or context["parties"] == cluster["changed_in"]
+    )
     return _signed_digest(cluster, header) if has_format and names_parties else None
 
 

@@ -126,6 +126,8 @@ impl Carrier {
 fn acked(answer: &mut CarryResponse) -> Option<Acked<'_>> {
     match answer.event.as_mut()? {
         Event::Ordered(order) => Some(Acked::Order(order)),
+        // Its payments must not go on to other validators as they were sealed, or in the clear.
+        Event::Dropped(it) if it.reason() == tidelog_api::DropReason::Invalid => Some(Acked::Doubt),
         _ => None,
     }
 }

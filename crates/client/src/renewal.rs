@@ -26,6 +26,8 @@ pub(crate) enum Acked<'a> {
     Order(&'a mut api::OrderProof),
     /// Acks for which there is no other question than the submission itself.
     Fixed(&'a [api::Ack]),
+    /// It has none, but is a refusal that a later charter may explain.
+    Doubt,
 }
 
 /// The connection of one stream to one validator.
@@ -76,6 +78,10 @@ impl Renewal {
             let named = match &acked {
                 Some(Acked::Order(order)) => order.acks.first(),
                 Some(Acked::Fixed(acks)) => acks.first(),
+                Some(Acked::Doubt) => {
+                    _ = epochs.ask(self.source(), self.connection.clone()).await;
+                    None
+                }
                 None => None,
             };
             let Some(named) = named.map(|ack| ack.epoch) else { return epochs.committee() };
