@@ -4,6 +4,7 @@ No topic of the check has an owner, so a payment's one reader is its payer.
 """
 
 import hmac
+import os
 import tomllib
 from pathlib import Path
 
@@ -17,6 +18,11 @@ SEALED_KINDS, WITH_DEADLINE = (b"\3", b"\4", b"\5"), 5
 
 def is_sealed(transaction: bytes) -> bool:
     return transaction.startswith(MAGIC) and transaction[8:9] in SEALED_KINDS
+
+
+def without_view_keys() -> dict:
+    """The environment of an auditor, who has only what a receipt or a statement discloses."""
+    return {name: value for name, value in os.environ.items() if name != "TIDELOG_VIEW_KEYS"}
 
 
 def _expand(key: bytes, info: bytes, after=b"", block=b"\1") -> bytes:

@@ -21,7 +21,7 @@ from promises.harness.clocks import from_text
 from promises.harness.record import Log, block, body, row, shown, shown_sealed, summary
 from promises.harness.world import PORT
 from promises.messages import READ, SUBMIT, submit_request, submit_response
-from promises.sealing import is_sealed
+from promises.sealing import is_sealed, without_view_keys
 from promises.wire import Stream, call, get
 
 OUTCOMES = {200: "saved", 400: "invalid", 404: "absent", 410: "cancelled", 422: "conflict"}
@@ -316,7 +316,7 @@ def finish(world) -> Log:
 def verify(world, receipt: dict) -> dict | None:
     """What `tidelog verify` says of it, if it passes."""
     words = "verify", "--cluster", world.cluster, "--json", "-"
-    done = world.command(*words, input=json.dumps(receipt))
+    done = world.command(*words, input=json.dumps(receipt), env=without_view_keys())
     return json.loads(done.stdout) if done.returncode == 0 else None
 
 

@@ -1,7 +1,6 @@
 """Readers by time, and makers of statements. Times are milliseconds since 1970."""
 
 import json
-import os
 import subprocess
 import tempfile
 from base64 import b64decode, b64encode
@@ -17,6 +16,7 @@ from promises.harness.clocks import as_text, from_text, present
 from promises.harness.record import MINUTE_MS, shown, summary
 from promises.harness.world import HEALS_WITHIN
 from promises.judge.proofs import time_in
+from promises.sealing import without_view_keys
 from promises.wire import get
 
 # The limit of G16: the log reaches a time within so many seconds.
@@ -93,7 +93,7 @@ def _verify(world, what: str, lines: list[dict]) -> list[bool]:
         payments.append((it.slot, it.index, checksum))
 
     with tempfile.TemporaryDirectory(dir=world.root) as folder:
-        path, env = Path(folder, "statement"), os.environ | {"XDG_STATE_HOME": folder}
+        path, env = Path(folder, "statement"), without_view_keys() | {"XDG_STATE_HOME": folder}
         path.write_text("".join(json.dumps(it) + "\n" for it in lines))
         words = [world.tidelog, "verify", "--json", "--cluster", world.founding_file, path]
         done = subprocess.run(["unshare", "--net", *words], capture_output=True, env=env)
