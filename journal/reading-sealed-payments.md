@@ -39,7 +39,3 @@ They are a line of their own, before the page that they open. The checker applie
 so it cannot disclose the two outer slots. A field inside the page would have changed a proof that validators send.
 
 A receipt has its disclosure only in JSON. Gateways' folders keep receipts in postcard, which has no optional fields.
-
-## One thread is enough
-
-MEASURED

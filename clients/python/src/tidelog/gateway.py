@@ -14,6 +14,7 @@ from .entries import Counted, warn_if_broken
 from .envelopes import Envelope, SignedPayment, Unreadable
 from .errors import Refused
 from .port import PAUSE_SECONDS, Port
+from .sealing import unseal
 from .times import Time, in_rfc_3339
 from .unsigned import UnsignedPayment
 from .untrusted import Json
@@ -272,17 +273,25 @@ class Gateway:
             return
         if other == key or self.status(key) or not (earlier := self.status(other)):
             return
-        # Without a receipt its data is unknown, and so it is without the cluster if it is sealed.
+        # Without a receipt its data is unknown.
         transaction = b64decode(earlier.receipt["transaction"]) if earlier.receipt else b""
         payment = Envelope.parse(transaction) or UnsignedPayment.parse(transaction)
-        is_unknown = not payment or (isinstance(payment, Envelope) and payment.sealed)
-        is_same = is_unknown or (payment and payment.data == data)
-        if earlier.state in ("pending", "saved") and is_same:
+        if earlier.receipt and isinstance(payment, Envelope) and payment.sealed:
+            payment = self._opened(payment, earlier.receipt)
+        if earlier.state in ("pending", "saved") and (not payment or payment.data == data):
             raise Refused(
                 409,
                 f"an earlier version of this package may have paid this under the key {other!r}; "
                 "if so, use that key, and if not, a new one",
             )
+
+    def _opened(self, sealed: Envelope, receipt: Json) -> Envelope | None:
+        """What is in the gateway's own `receipt`, which always has its batch's header."""
+        cluster = self._port.ask(f"/v1/handovers?after={BEYOND_THE_LOG}", lambda it: it["cluster"])
+        [proof] = receipt["proof"].values()
+        account = proof["order"]["header"]["part"]["payer"]["account"]
+        disclosure = bytes.fromhex(receipt.get("disclosure", ""))
+        return unseal(bytes.fromhex(cluster), account, sealed, disclosure)
 
     def _page(
         self, slot: int, topic: str | None, unsigned: bool, current: bool, **period: str | None

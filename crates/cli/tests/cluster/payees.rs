@@ -124,7 +124,8 @@ fn verify(cluster: &Cluster, slot: Slot, index: u32, flags: &[&str]) -> String {
 #[test]
 fn two_accounts_of_one_payer_that_use_one_key_are_told_apart_in_every_interface() {
     let mut cluster = Cluster::created(4);
-    cluster.edit(".tidelog/cluster.toml", "\"payer-1\"", "\"payer-0\"");
+    let account = |name| format!("account = 1\nname = \"{name}\"");
+    cluster.edit(".tidelog/cluster.toml", &account("payer-1"), &account("payer-0"));
     cluster.start_all();
     let invoice = [payment("invoice-1", "bravo", "1000")];
     let [first, second] = [0, 1].map(|number| Writer::new(&cluster, number).extend(&invoice));

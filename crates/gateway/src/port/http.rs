@@ -335,7 +335,7 @@ async fn handovers(
     let after = Parameters::new(query, &["after"])?.one("after")?;
     check_room(&permit)?;
     let (epoch, tables) = shared.handovers(after.unwrap_or(0));
-    Ok(Json(json!({"epoch": epoch, "tables": tables})))
+    Ok(Json(json!({"cluster": shared.cluster_id(), "epoch": epoch, "tables": tables})))
 }
 
 async fn readyz(State(shared): State<Arc<Shared>>) -> Result<&'static str, Refusal> {
