@@ -130,3 +130,25 @@ fn leaders_that_censor_a_lane_and_name_each_other_are_passed_over() {
     }
     assert!(cluster.lies_told()["censor"] > 0);
 }
+
+#[test]
+fn early_tips_go_on_when_the_logs_chunks_take_a_sixth_of_every_downlink() {
+    const REGIONS: [[u64; 4]; 4] =
+        [[6, 93, 220, 115], [93, 4, 160, 204], [220, 160, 4, 328], [115, 204, 328, 3]];
+    let vote_only = (0..16).map(ValidatorId).collect();
+    let mut cluster = Cluster::of(Shape { vote_only, ..Shape::of(16) });
+    // 50 transactions a second, of which each validator gets a sixth.
+    let chunk_rate = 50.0 * 6000.0 / 6.0;
+    (0..16).for_each(|id| _ = cluster.set_regions(REGIONS).throttle(id, 6.0 * chunk_rate));
+    let (mut open, mut waits) = (Vec::new(), Vec::new());
+    for step in 0..800 {
+        open.push((cluster.submit_any(step % 4, 6000), cluster.now()));
+        let now = cluster.run_for(MOMENT / 5).now();
+        let saved = open.extract_if(.., |it| cluster.is_saved(it.0));
+        waits.extend(saved.map(|(_, since)| now - since).filter(|_| step > 500));
+    }
+    waits.sort();
+    // It is 640 ms if batches wait for their certificates.
+    let median = waits[waits.len() / 2];
+    assert!(median < 5 * MOMENT, "{median:?}");
+}
