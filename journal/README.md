@@ -67,8 +67,9 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [mirrors-at-the-peak](mirrors-at-the-peak.md) | A mirror that was behind asked twice and blindly, and so stayed behind. Every byte that it receives is accounted for. |
 | [peaks-at-128](peaks-at-128.md) | Why high loads were slow before idle validators knew their links. |
 | [last-checks-of-0.3.0](last-checks-of-0.3.0.md) | What ran on the release, what failed, and how it compares with 190bdfcc. |
+| [lanes-at-the-speed-of-the-link](lanes-at-the-speed-of-the-link.md) | Five rules took slow start, held votes or an outage for a thin link or a slow leader. The mesh now has the only estimate, and a lane has no pace of its own. |
 | [crowded-lanes](crowded-lanes.md) | The slowest payments of a good day were in lanes that nearly filled their uplinks. Those now offer to fewer voters, and their gateways leave early. |
-| [testing-idle-links](testing-idle-links.md) | A burst of padding to a dozen neighbours shows an idle link to within about a quarter, for 1% of it. |
+| [testing-idle-links](testing-idle-links.md) | A burst of padding to a dozen neighbours shows an idle link to within about a quarter, for 1% of it. It was [removed later](lanes-at-the-speed-of-the-link.md). |
 | [results-before-gateways](results-before-gateways.md) | Superseded: all runs up to 190bdfcc, with the client library in place of gateways. |
 | [costs-of-the-bug-fixes](costs-of-the-bug-fixes.md) | Superseded: what about 200 fixes cost between 77a5a8b and 190bdfcc. |
 | [baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |

@@ -208,6 +208,21 @@ fn a_vote_as_of_a_block_waits_for_that_block() {
 }
 
 #[test]
+fn only_eight_of_the_largest_offers_wait() {
+    let mut rules = with_leaders();
+    rules.default_quota.unordered_bytes = 1003;
+    let (mut solo, mut parent) = (Solo::with(rules), opening(1, 1).tip());
+    for _ in 0..10 {
+        let offer = Offer { as_of: FIRST, ..offer_after(&parent, &[7; 1000]) };
+        parent = offer.signed.header.tip();
+        solo.make_offer(offer);
+    }
+    let answers = solo.order(&[]);
+    // Those at heights 2 and 3 have made way.
+    assert_eq!(find!(answers.dispersal(), DispersalMessage::Vote(id, ..) => id.height.0), Some(4));
+}
+
+#[test]
 fn thirty_four_offers_wait_and_the_lowest_makes_way() {
     let mut solo = Solo::with(with_leaders());
     let headers = std::iter::successors(Some(opening(1, 1)), |it| Some(child(it)));
