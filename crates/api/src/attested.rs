@@ -73,6 +73,7 @@ fn write_slot(slot: core::AttestedSlot) -> AttestedSlot {
             key: key.0.into(),
             signed: signed.as_ref().map(bytes),
             topic: Some(proof.into()),
+            awaited: None,
         },
     }
 }

@@ -62,9 +62,10 @@ impl Status {
 }
 
 impl Overview {
-    /// The validator or mirror with this node `id`.
+    /// The validator, mirror or shard with this node `id`.
     pub fn node(&self, id: u32) -> Option<&Member> {
-        self.members.iter().chain(&self.mirrors).find(|it| it.id == id)
+        let shards = self.mirrors.iter().flat_map(|it| &it.shards);
+        self.members.iter().chain(&self.mirrors).chain(shards).find(|it| it.id == id)
     }
 
     /// The status of the node whose view this is.

@@ -213,11 +213,16 @@ impl Connection {
 
     /// A stub, with the count of what arrives for it.
     pub fn open(&self, observer: Option<Observer>) -> (Stub, Arrived) {
-        let channel = self.shared.get_or_init(|| self.channel()).clone();
         let arrived = Arrived::new(self.received_bytes.clone());
-        let metered = Metered { channel, arrived: arrived.clone(), observer };
+        (self.stub(arrived.clone(), observer), arrived)
+    }
+
+    /// A stub that adds what arrives for it to that count.
+    pub fn stub(&self, arrived: Arrived, observer: Option<Observer>) -> Stub {
+        let channel = self.shared.get_or_init(|| self.channel()).clone();
+        let metered = Metered { channel, arrived, observer };
         let stub = TidelogClient::with_interceptor(metered, self.bearer.clone());
-        (stub.max_decoding_message_size(MAX_RESPONSE_BYTES), arrived)
+        stub.max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
 
     fn channel(&self) -> Channel {

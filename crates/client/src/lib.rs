@@ -45,6 +45,7 @@ mod error;
 mod findings;
 mod fork_watch;
 mod fresh_acks;
+mod joining;
 mod key;
 mod look_back;
 mod members;

@@ -32,6 +32,9 @@ pub(crate) struct Members {
     pub read_at: Vec<NodeId>,
     /// By source. Former sources stay, since requests that are under way may still name them.
     connections: BTreeMap<NodeId, Connection>,
+    /// The shards of each of those mirrors, and the way to each shard, by its node id.
+    shards: BTreeMap<NodeId, Vec<NodeId>>,
+    shard_connections: BTreeMap<NodeId, Connection>,
     /// `None` if reads by topic rely on checkpoints, and an error if too few of the chosen signers are left.
     pub findings: Result<Option<SharedFindings>, Error>,
     /// Whether all that is for validators goes to [`Options::via`].
@@ -152,6 +155,18 @@ impl Members {
 
         let name = |source: &NodeId| (*source, nodes[source].0.operator.name.clone());
         let mirrors = BTreeMap::from_iter(ways.keys().filter(|it| is_mirror(it)).map(name));
+        let (all_mirrors, mut shards, mut ways) =
+            (cluster.present_mirrors(), BTreeMap::new(), BTreeMap::new());
+        // Whoever names one port to use may be unable to reach any other.
+        for mirror in all_mirrors.iter().filter(|_| !has_one_port) {
+            let source = NodeId(mirror_number(&cluster, mirror.node.id).0);
+            shards.insert(source, mirror.shards.iter().map(|it| it.node.id).collect());
+            let nodes = mirror.shards.iter().map(|it| &it.node);
+            ways.extend(nodes.map(|it| (it.id, (it.id, &*it.addresses.client))));
+        }
+        let mut shard_connections =
+            before.map(|it| it.shard_connections.clone()).unwrap_or_default();
+        connect(&mut shard_connections, &ways, options, None);
         let listed = Signers::listed(&cluster.present_mirrors()).filter(|_| takes_mirrors);
         let is_read = |source: &NodeId| {
             ((options.failover || is_adrift) && listed.is_some())
@@ -176,6 +191,8 @@ impl Members {
             mirrors,
             read_at,
             connections,
+            shards,
+            shard_connections,
             has_one_port,
             leaver: is_adrift.then(|| first_home.operator.name.clone()),
             first_home,
@@ -213,14 +230,24 @@ impl Members {
         self.connections.get(&source).cloned().unwrap_or_else(missing)
     }
 
+    /// The ways to the shards of `source`, if it is a mirror whose shards this client may use.
+    pub fn shards_of(&self, source: NodeId) -> Vec<Connection> {
+        let shards = self.shards.get(&source).into_iter().flatten();
+        shards.map(|id| self.shard_connections[id].clone()).collect()
+    }
+
     /// The present sources, with the way to each.
     pub fn sources(&self) -> impl Iterator<Item = (NodeId, &Connection)> {
         self.connections.iter().map(|(it, way)| (*it, way)).filter(|(it, _)| self.lists(*it))
     }
 
-    /// What was exchanged with each source, former ones too.
+    /// What was exchanged with each source, former ones too, and then with each shard.
     pub fn traffic(&self) -> Vec<Traffic> {
-        self.connections.values().map(Connection::traffic).collect()
+        self.connections
+            .values()
+            .chain(self.shard_connections.values())
+            .map(Connection::traffic)
+            .collect()
     }
 
     /// The charter's protocol, if this release does not speak it.

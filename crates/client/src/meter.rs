@@ -17,7 +17,7 @@ use tower::Service;
 /// The largest frame of HTTP/2 that the client accepts.
 const FRAME_BYTES: u64 = 16 << 10;
 
-/// How much has come for the calls of one stub. Clones share the count.
+/// How much has come for the calls of one stub. Clones share the count, and each response has one as an extension.
 #[derive(Clone)]
 pub(crate) struct Arrived {
     /// All that was read from the source's sockets.
@@ -77,15 +77,16 @@ impl Service<Request<Body>> for Metered {
             }))
         };
         let (call, observer) = (self.channel.call(request), self.observer.clone());
-        let rate = self.arrived.rate.clone();
+        let arrived = self.arrived.clone();
         async move {
             let response = call.await;
             if let Some(observer) = observer {
                 observer(response.as_ref().ok().map(|it| number(it, EPOCH_HEADER).unwrap_or(0)))
                     .await;
             }
-            let response = response?;
-            number(&response, READ_RATE_HEADER).inspect(|it| _ = rate.set(*it));
+            let mut response = response?;
+            number(&response, READ_RATE_HEADER).inspect(|it| _ = arrived.rate.set(*it));
+            response.extensions_mut().insert(arrived);
             Ok(response.map(count))
         }
         .boxed()

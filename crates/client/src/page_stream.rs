@@ -6,18 +6,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::{self, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api::{self as api, ReadRequest, digest, kind, present};
 use tidelog_core::{
     Ack, AttestedPage, AttestedStream, Block, ClaimedSlot, Listed, NodeId, Position, Slot,
     SlotTime, StatementLine, ValidatorId,
 };
-use tonic::Streaming;
 
 use crate::audit::Auditor;
 use crate::connection::Stub;
 use crate::error::Lie;
+use crate::joining::Joiner;
 use crate::members::numbered;
+use crate::meter::Arrived;
 use crate::page::Match;
 use crate::race::Answers;
 use crate::validators::Validators;
@@ -39,7 +40,7 @@ pub(crate) struct PageStream {
     stub: Stub,
     request: ReadRequest,
     /// `None` until the request is sent.
-    pages: Option<Streaming<api::Page>>,
+    pages: Option<BoxStream<'static, tonic::Result<api::Page>>>,
     auditor: Auditor,
     /// Only if the pages of a topic rest on attestations.
     attested: Option<(AttestedStream, Arc<Vetting>)>,
@@ -68,6 +69,8 @@ impl PageStream {
             return stream::iter([Err(error)]).boxed();
         }
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 32]>());
+        let attested = vetting.is_some();
+        let unjoined = attested && !validators.epochs.members().shards_of(source).is_empty();
         let stream = Self {
             validators: validators.clone(),
             source: numbered(source),
@@ -81,7 +84,7 @@ impl PageStream {
             landmark: None,
             id: rand::random(),
             kept_chain: keeps_evidence.then(Default::default),
-            request: ReadRequest { challenge, attested: vetting.is_some(), ..request },
+            request: ReadRequest { challenge, attested, unjoined, ..request },
             attested: vetting.map(|it| (AttestedStream::default(), it)),
         };
         let step = |mut it: Self| async move { Ok(it.receive().await?.map(|page| (page, it))) };
@@ -95,10 +98,18 @@ impl PageStream {
             Some(pages) => pages,
             None => {
                 let response = self.stub.read(self.request.clone()).await.map_err(failed)?;
-                self.pages.insert(response.into_inner())
+                let arrived = response.extensions().get::<Arrived>().cloned();
+                let (pages, validators) = (response.into_inner(), self.validators.clone());
+                self.pages.insert(match self.request.topic.clone().zip(arrived) {
+                    Some((topic, arrived)) if self.request.unjoined => {
+                        Joiner::new(validators, NodeId(source.0), topic, arrived)
+                            .join_all(from.0, pages)
+                    }
+                    _ => pages.boxed(),
+                })
             }
         };
-        let Some(page) = pages.message().await.map_err(failed)? else {
+        let Some(page) = pages.next().await.transpose().map_err(failed)? else {
             return self.accept_end().map(|()| None);
         };
         let page = self.accept(page).await?;

@@ -31,7 +31,7 @@ pub(crate) fn nodes_of(token: &str, cluster: &Cluster) -> Option<BTreeSet<NodeId
 fn keys_ever(cluster: &Cluster) -> Vec<(NodeId, Digest)> {
     let charters = cluster.charters();
     let chartered = charters.iter().flat_map(|it| it.terms().nodes());
-    let mirrors = cluster.mirrors.iter().map(|it| (&it.node, &it.signing_key));
+    let mirrors = cluster.mirrors.nodes();
     mirrors.chain(chartered).map(|(node, key)| (node.id, Digest(*key))).collect()
 }
 

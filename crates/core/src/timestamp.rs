@@ -154,7 +154,7 @@ pub struct ExactTime {
 }
 
 /// The time of a slot, in the form that its block's protocol gives it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SlotTime {
     /// A slot from before protocol 5, when the log had no time.
     #[default]

@@ -17,14 +17,25 @@ pub(crate) enum Route {
     Ordering,
     Seatless,
     Bulk,
+    Relay,
+}
+
+/// What two nodes are to each other.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relation {
+    Validators,
+    /// A coordinator and one of its shards.
+    OneMirror,
+    Other,
 }
 
 impl Route {
-    pub fn of(channel: Channel, both_have_seats: bool) -> Self {
-        match channel {
-            Channel::Bulk => Self::Bulk,
-            Channel::Control | Channel::Chunks if both_have_seats => Self::Ordering,
-            Channel::Control | Channel::Chunks => Self::Seatless,
+    pub fn of(channel: Channel, relation: Relation) -> Self {
+        match (channel, relation) {
+            (Channel::Bulk, _) | (Channel::Control, Relation::OneMirror) => Self::Bulk,
+            (Channel::Chunks, Relation::OneMirror) => Self::Relay,
+            (_, Relation::Validators) => Self::Ordering,
+            (_, Relation::Other) => Self::Seatless,
         }
     }
 }
@@ -39,7 +50,7 @@ pub(crate) struct Local {
     pub posted: Mutex<Option<Bytes>>,
     /// Notified when a peer has connected, or has reached a later pin.
     pub heard_news: Notify,
-    inboxes: [Arc<Queues>; 3],
+    inboxes: [Arc<Queues>; 4],
 }
 
 impl Local {

@@ -17,12 +17,12 @@ use crate::dial::Dialer;
 use crate::handshake::Identity;
 use crate::link::Link;
 use crate::listener::{Expected, Listener, Reservation};
-use crate::local::{Local, Route};
+use crate::local::{Local, Relation, Route};
 use crate::tls::Tls;
 use crate::token::TokenKeys;
 use crate::{Channel, Limits, PerChannel, Traffic, UnusableKey};
 
-/// A validator or a mirror, as the mesh knows it.
+/// A validator, a mirror or a shard, as the mesh knows it.
 #[derive(Clone, Debug)]
 pub struct Peer {
     /// Who it is. Of two nodes, the one with the lower id dials.
@@ -46,6 +46,8 @@ pub struct Roster {
     pub seatless: Vec<Peer>,
     /// Those of them that keep their places, but are neither dialed nor admitted.
     pub shut_out: BTreeSet<NodeId>,
+    /// Those of them that are shards, each with its coordinator.
+    pub shards: BTreeMap<NodeId, NodeId>,
 }
 
 /// A peer, named by its id or by the seat that it holds now.
@@ -76,6 +78,7 @@ pub(crate) struct Table {
     pub holders: Vec<NodeId>,
     pub seat_keys: Arc<[VerifyingKey]>,
     pub seats: BTreeMap<NodeId, ValidatorId>,
+    pub shards: Arc<BTreeMap<NodeId, NodeId>>,
     /// What crossed the links that have been retired, so that no total ever falls.
     pub retired: PerChannel<Traffic>,
 }
@@ -95,7 +98,7 @@ impl Table {
 struct Terms {
     own_key: VerifyingKey,
     key: VerifyingKey,
-    both_have_seats: bool,
+    relation: Relation,
     is_admitted: bool,
 }
 
@@ -145,10 +148,16 @@ impl Members {
         let holders = ids(&roster.seats);
         let seats = BTreeMap::from_iter(holders.iter().copied().zip((0..).map(ValidatorId)));
         let has_seat = seats.contains_key(&self.me);
+        let mirror_of = |id| roster.shards.get(&id).copied().unwrap_or(id);
+        let own_mirror = mirror_of(self.me);
         let terms = |peer: &Peer| Terms {
             own_key: roster.key.verifying_key(),
             key: peer.key,
-            both_have_seats: has_seat && seats.contains_key(&peer.id),
+            relation: match has_seat && seats.contains_key(&peer.id) {
+                true => Relation::Validators,
+                false if mirror_of(peer.id) == own_mirror => Relation::OneMirror,
+                false => Relation::Other,
+            },
             is_admitted: !roster.shut_out.contains(&peer.id),
         };
 
@@ -168,8 +177,10 @@ impl Members {
                 None => self.retire(member),
             }
         }
+        let shards = Arc::new(roster.shards.clone());
         self.local.pacer.with(|pacing, _| {
             pacing.set_nodes(&holders, &ids(&roster.seatless));
+            pacing.set_shards(shards.clone());
             pacing.set_seated(holders.contains(&self.me));
         });
 
@@ -181,7 +192,14 @@ impl Members {
         let links = BTreeMap::from_iter(peers.iter().map(links));
         let retired = self.retired;
         let seat_keys = roster.seats.iter().map(|it| it.key).collect();
-        let new = Table { links: links.clone(), holders, seat_keys, seats: seats.clone(), retired };
+        let new = Table {
+            links: links.clone(),
+            holders,
+            seat_keys,
+            seats: seats.clone(),
+            shards,
+            retired,
+        };
         table.send_replace(Arc::new(new));
         for (id, links) in links {
             if !self.members.contains_key(&id) {
@@ -204,7 +222,7 @@ impl Members {
 
     fn new_links(&self, peer: &Peer, terms: &Terms) -> PerChannel<Arc<Link>> {
         PerChannel::from_fn(|channel| {
-            let route = Route::of(channel, terms.both_have_seats);
+            let route = Route::of(channel, terms.relation);
             Arc::new(Link::new(peer.id, channel, peer.limits[channel], route, self.local.clone()))
         })
     }

@@ -29,6 +29,7 @@ pub(crate) fn member(mesh: &Mesh, peer: NodeId, operator: Operator) -> Member {
         name: operator.name,
         contact: operator.contact,
         signing_key: Bytes::new(),
+        shards: Vec::new(),
         connected,
         age_ms: bulletin.as_ref().map_or(0, |it| it.received.elapsed().as_millis() as u64),
         status: bulletin.and_then(|it| Status::decode(it.bytes).ok()).map(figures),

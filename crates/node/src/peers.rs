@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tidelog_core::{Rules, Thresholds, ValidatorId, Verifier};
+use tidelog_core::{MAX_BATCH_BYTES, Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster};
 use tidelog_protocol::wire::retrieval::largest_envelope;
 use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, LedgerMessage};
@@ -40,6 +40,8 @@ const LEAST_AGREEMENT_BYTES_PER_S: (u64, u64) = (64_000, 600_000);
 const LIARS_BULK_BYTES_PER_S: u64 = 2_000_000;
 /// What pacing, and requests for a feed or the acks in one, may take on a mirror's control connection.
 const SEATLESS_BYTES_PER_S: u64 = 92_000;
+/// What a shard may send a validator at least, as stamps on one connection and as requests on another.
+const LEAST_SHARD_BYTES_PER_S: u64 = 24_000;
 
 /// Opens the peer port and starts dialing, on the current runtime.
 pub(crate) fn start(
@@ -171,6 +173,34 @@ fn seatless_limits(
         Channel::Chunks => Limits { message_bytes: 0, bytes_per_second: 1000, ..requests },
         Channel::Bulk => bulk_limits(thresholds),
     }
+}
+
+/// The `limits` of a mirror, for one of its so many `shards`. Together they may send about twice as much.
+pub(crate) fn of_a_shard(limits: PerChannel<Limits>, shards: usize) -> PerChannel<Limits> {
+    PerChannel::from_fn(|channel| {
+        let whole = limits[channel].bytes_per_second;
+        let share = (2 * whole / shards as u64).max(LEAST_SHARD_BYTES_PER_S);
+        Limits { bytes_per_second: share.min(whole), ..limits[channel] }
+    })
+}
+
+/// The same between a coordinator and its shard, which are one firm's (rule U8).
+pub(crate) fn within_a_mirror(limits: PerChannel<Limits>) -> PerChannel<Limits> {
+    let wide = |message_bytes| Limits {
+        message_bytes,
+        queued_bytes: 4 * message_bytes,
+        unprocessed_bytes: 4 << 20,
+        bytes_per_second: 1 << 30,
+        invited_bytes_per_second: 0,
+        burst_bytes: 0,
+        messages_per_second: 100_000,
+    };
+    PerChannel::from_fn(|channel| match channel {
+        Channel::Control => wide(1 << 20),
+        // An unclean batch comes with chunks that are as large again.
+        Channel::Chunks => wide(3 * MAX_BATCH_BYTES),
+        Channel::Bulk => limits[channel],
+    })
 }
 
 /// Downloads are pulled by the receiver, whose credit sets their pace.

@@ -1,5 +1,5 @@
 //! A validator or a mirror from start to stop. A mirror has a follower in place of the orderer, and
-//! shares all the rest (rule U1).
+//! shares all the rest (rule U1). A shard has neither, and only keeps what it is dealt (rule U8).
 //!
 //! The mesh, the client port and reading last as long as the process. Ordering lasts as long as the
 //! disk works: after a failed commit its memory may be ahead of its disk, so it is dropped,
@@ -19,7 +19,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tidelog_core::{Charter, Epoch, FileError, Slot, Thresholds, Verifier};
 use tidelog_net::Mesh;
 use tidelog_protocol::{Ordering, Setup, Unreadable};
-use tidelog_store::{Disk, FolderDisk, Found, Opening, Store};
+use tidelog_store::{Disk, FolderDisk, Found, Opening, ShardStore, Store};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::sync::{mpsc, watch};
@@ -31,7 +31,7 @@ use crate::found::{CharterFile, bind_mark, redeem_mark, remove_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
 use crate::port::{Admission, Backend, Members, Port, connection_limit};
-use crate::reading::{self, Reading};
+use crate::reading::{self, Reading, Shard};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
 use crate::witnessing::Witnessing;
@@ -169,6 +169,7 @@ pub fn stop_signal() -> io::Result<impl Future<Output = ()>> {
 struct Running {
     ordering: Option<Incarnation>,
     reading: Option<Reading>,
+    shard: Option<Shard>,
     witnessing: Option<Witnessing>,
 }
 
@@ -236,6 +237,23 @@ async fn serve(
     let opening =
         Opening { sizes: epochs.known().cluster.sizes().clone(), ..config.store_opening() };
     let bucket = config.file.archive.bucket.is_some().then(|| archive.clone());
+    if config.me.is_shard() {
+        let open = move || ShardStore::open(disk.clone(), archive.clone(), opening.clone());
+        let store = retry_on_disk(&board, open, is_transient).await?;
+        board.resume();
+        let mut changes = epochs.watch_known();
+        let (own, inboxes) =
+            ((config.me.node, newest_epoch(&epochs)), [inboxes.bulk, inboxes.relay]);
+        let shard = {
+            let _on_its_own_threads = clients.enter();
+            running.shard.insert(Shard::start(own, store, mesh, inboxes)?)
+        };
+        port.attach_shard(board.shard.get_or_init(|| shard.stores.clone()).clone());
+        loop {
+            changes.changed().await.map_err(|_| Error::Crashed)?;
+            shard.enter(newest_epoch(&epochs));
+        }
+    }
     let open = move || Store::open(disk.clone(), archive.clone(), opening.clone());
     let (store, mut found) = retry_on_disk(&board, open, is_transient).await?;
     let store = Arc::new(store);
@@ -272,6 +290,7 @@ async fn serve(
         store: store.clone(),
         mesh: mesh.clone(),
         inbox: inboxes.bulk,
+        relayed: inboxes.relay,
         vote_only: config.is_vote_only(),
     };
     let reading =
@@ -358,6 +377,12 @@ async fn regain_lost_proofs(
     Err(config.refuse(problem, remedy).into())
 }
 
+/// The newest epoch that a mirror or a shard has the proof of.
+fn newest_epoch(epochs: &Epochs) -> Epoch {
+    let proofs = epochs.known().cluster.handovers().to_vec();
+    Epoch::after(&*epochs.keychain(), proofs).expect("every known proof has been checked")
+}
+
 /// What a validator's state machines are made from. A mirror has no such keys.
 fn setup(config: &Config, epochs: &Epochs) -> Option<Setup> {
     Some(Setup {
@@ -379,7 +404,7 @@ async fn open_port(
     let (address, settings, board) =
         (config.file.listen.clients, config.file.port.clone(), board.clone());
     let connections = connection_limit(
-        config.cluster.thresholds().n + config.cluster.present_mirrors().iter().count(),
+        config.cluster.thresholds().n + config.cluster.present_mirrors().nodes().count(),
     )?;
     let rules = config.cluster.committee.rules();
     let quota = config.me.seat().map_or(rules.default_quota, |seat| rules.quota(seat));
@@ -437,21 +462,18 @@ impl LongLived<'_> {
     /// The state machine that goes on from what was `found` on the disk. Reading is told of the newest block there.
     fn open(&self, found: Found) -> Result<Box<dyn Ordering>, Unreadable> {
         let (Config { me, .. }, store) = (self.config, &self.store);
-        let (machine, newest): (Box<dyn Ordering>, _) = if let Some(setup) =
-            setup(self.config, &self.epochs)
-        {
-            let (orderer, newest) = ordering::open(store, found, &setup, Duration::ZERO)?;
-            let epoch = orderer.epoch().cloned();
-            epoch.iter().for_each(|epoch| self.resume_in(epoch));
-            (ordering::feed(Box::new(orderer), epoch, store, &setup), newest)
-        } else {
-            let (keys, proofs) =
-                (self.epochs.keychain(), self.epochs.known().cluster.handovers().to_vec());
-            let epoch = Epoch::after(&*keys, proofs).expect("every known proof has been checked");
-            self.resume_in(&epoch);
-            let (follower, newest) = ordering::follow(store, keys, epoch, me.node)?;
-            (Box::new(follower), newest)
-        };
+        let (machine, newest): (Box<dyn Ordering>, _) =
+            if let Some(setup) = setup(self.config, &self.epochs) {
+                let (orderer, newest) = ordering::open(store, found, &setup, Duration::ZERO)?;
+                let epoch = orderer.epoch().cloned();
+                epoch.iter().for_each(|epoch| self.resume_in(epoch));
+                (ordering::feed(Box::new(orderer), epoch, store, &setup), newest)
+            } else {
+                let (keys, epoch) = (self.epochs.keychain(), newest_epoch(&self.epochs));
+                self.resume_in(&epoch);
+                let (follower, newest) = ordering::follow(store, keys, epoch, me.node)?;
+                (Box::new(follower), newest)
+            };
         newest.into_iter().for_each(|newest| self.reading.inlet().block(newest));
         Ok(machine)
     }

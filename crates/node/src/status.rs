@@ -19,7 +19,7 @@ use crate::clock::{self, Confirmation};
 use crate::epochs::{Epochs, Known, Role};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
-use crate::reading::{LogStores, Reader};
+use crate::reading::{LogStores, Reader, ShardStores};
 use crate::{Config, overview};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -60,6 +60,9 @@ pub(crate) struct StatusBoard {
     /// The operator's last word on the clock, for ordering to go by.
     pub confirmation: watch::Sender<Option<Confirmation>>,
     stores: OnceLock<(Arc<Store>, Reader)>,
+    is_shard: bool,
+    /// A shard has this in place of `stores`, and posts no summary.
+    pub shard: OnceLock<Arc<ShardStores>>,
     epochs: Arc<Epochs>,
     notes: Mutex<Notes>,
     /// Told when a mirror hears enough validators again after a [`SILENCE`].
@@ -132,6 +135,8 @@ impl StatusBoard {
             always_believes_clock: config.always_believes_clock(),
             confirmation: watch::Sender::new(None),
             stores: OnceLock::new(),
+            is_shard: me.is_shard(),
+            shard: OnceLock::new(),
             epochs,
             notes: Mutex::new(notes),
             back_in_touch: Notify::new(),
@@ -157,6 +162,9 @@ impl StatusBoard {
 
     /// How long it has had no new block, if it is voting or mirroring.
     pub fn time_at_work_without_a_block(&self) -> Option<Duration> {
+        if let Some(shard) = self.shard.get() {
+            return shard.silence_within(self.epochs.known().epoch());
+        }
         let notes = self.notes.lock();
         let state = notes.summary.as_ref()?.0.state;
         matches!(state, VotingState::Voting | VotingState::Mirroring)
@@ -340,6 +348,10 @@ impl StatusBoard {
         let known = self.epochs.known();
         let mirror = |it: &tidelog_core::Mirror| Member {
             signing_key: it.signing_key.to_vec().into(),
+            shards: Vec::from_iter(it.shards.iter().filter_map(|shard| {
+                let is_peer = self.seat.is_some() || [it.node.id, shard.node.id].contains(&self.me);
+                is_peer.then(|| self.member(&known, &shard.node))
+            })),
             ..self.member(&known, &it.node)
         };
         Overview {
@@ -394,6 +406,7 @@ impl StatusBoard {
             validator: self.me.0.into(),
             vote_only: self.log_stores().map_or(self.vote_only, LogStores::is_vote_only),
             mirror: self.seat.is_none(),
+            shard: self.is_shard,
             catching_up: notes.is_catching_up,
             sent_bytes: traffic.bytes_sent,
             received_bytes: traffic.bytes_received,
@@ -448,6 +461,7 @@ impl StatusBoard {
                     .then(|| summary.stalled + posted.elapsed()),
             );
         }
+        stalls.extend(self.shard.get().and_then(|it| it.describe(&mut status, &mut details)));
         let mut repairs = 0;
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);
@@ -569,6 +583,10 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.bytes_read = reading.bytes_read;
     status.useful_download_bytes = reading.useful_download_bytes;
     status.invalid_batches = reading.invalid_batches;
+    status.unheld_slots = reading.unheld_slots;
+    if reading.unheld_slots > 0 {
+        details.push("it is checking what its shards hold, and fetching what none does".into());
+    }
     status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;

@@ -304,6 +304,10 @@ impl Inspector<'_> {
             Some(Held::Whole(entry)) => {
                 (entry.leaf, entry.header, entry.is_sound(self.settings.me, &self.store.sizes()))
             }
+            Some(Held::Thinned(_)) if !self.store.log().needs_archive(slot) => {
+                // Only a coordinator has a leaf alone on its disk, and its frame has a checksum.
+                return Ok(held);
+            }
             Some(Held::Thinned(_)) => match self.store.log().archived_copy(slot)? {
                 Some(it) => {
                     (it.leaf(), *it.header(), it.is_sound(self.settings.me, &self.store.sizes()))

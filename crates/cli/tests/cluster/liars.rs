@@ -74,6 +74,13 @@ impl Tidelog for Liar {
         Ok(Response::new(Overview { members: vec![member; 4], ..Overview::default() }))
     }
 
+    async fn get_topic_proofs(
+        &self,
+        _: Request<tidelog_api::TopicProofsRequest>,
+    ) -> tonic::Result<Response<tidelog_api::TopicProofs>> {
+        Err(tonic::Status::unavailable("this node is no shard"))
+    }
+
     async fn find_time(
         &self,
         _: Request<tidelog_api::TimeRequest>,

@@ -302,6 +302,13 @@ impl Tidelog for Port {
         Ok(Response::new(api::BarrierProof { order: Some((&order).into()), ..barrier }))
     }
 
+    async fn get_topic_proofs(
+        &self,
+        _: Request<tidelog_api::TopicProofsRequest>,
+    ) -> Result<Response<tidelog_api::TopicProofs>> {
+        Err(tonic::Status::unavailable("this node is no shard"))
+    }
+
     async fn find_time(&self, _: Request<api::TimeRequest>) -> Result<Response<api::FoundTime>> {
         Ok(Response::new(api::FoundTime::default()))
     }

@@ -163,6 +163,13 @@ impl Tidelog for Script {
         Err(unscripted())
     }
 
+    async fn get_topic_proofs(
+        &self,
+        _: Request<tidelog_api::TopicProofsRequest>,
+    ) -> Result<Response<tidelog_api::TopicProofs>> {
+        Err(tonic::Status::unavailable("this node is no shard"))
+    }
+
     async fn find_time(
         &self,
         request: Request<tidelog_api::TimeRequest>,

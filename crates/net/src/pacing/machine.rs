@@ -154,6 +154,11 @@ impl Pacing {
         (self.up.peers, self.down.peers) = (peers, peers);
     }
 
+    /// These nodes are shards, which share the turns of their coordinators.
+    pub fn set_shards(&mut self, shards: super::uploads::Shards) {
+        self.uploads.shards = shards;
+    }
+
     /// A node without a seat is there to download, and has no votes that a queue could delay.
     pub fn set_seated(&mut self, is_seated: bool) {
         let (untested, tolerated) = if is_seated {

@@ -1,9 +1,11 @@
 //! The answers that wait for the uplink, and whose turn it is (rule B5).
 //!
 //! They wait here and not in a socket, so that they can still be withdrawn. Peers with credit take
-//! turns, those that keep up with the log before the others.
+//! turns, those that keep up with the log before the others. All shards of a mirror together get
+//! as many turns as one peer (rule U8).
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidelog_core::NodeId;
@@ -11,6 +13,9 @@ use tidelog_core::NodeId;
 use super::machine::Action;
 use super::parameters::LAGGARDS_TURN;
 use super::per_peer::PerPeer;
+
+/// Each shard with its coordinator.
+pub(super) type Shards = Arc<BTreeMap<NodeId, NodeId>>;
 
 /// One answer to a peer.
 pub struct Upload {
@@ -44,6 +49,7 @@ pub(super) struct Uploads {
     /// The peers for which something waits, in the order of their turns.
     line: VecDeque<NodeId>,
     turns: u32,
+    pub shards: Shards,
 }
 
 impl Uploads {
@@ -134,7 +140,29 @@ impl Uploads {
         if !peer.waiting.is_empty() {
             self.line.push_back(to);
         }
+        if !self.shards.is_empty() {
+            let mirror_of = |id: &NodeId| *self.shards.get(id).unwrap_or(id);
+            self.line.make_contiguous().sort_by_key(|it| mirror_of(it) == mirror_of(&to));
+        }
         self.turns = self.turns.wrapping_add(1);
         (to, sent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_shards_of_a_mirror_share_the_turns_of_one_peer() {
+        let shards = Arc::new((10..14).map(|it| (NodeId(it), NodeId(9))).collect());
+        let mut uploads = Uploads { shards, ..Uploads::default() };
+        for id in [10, 11, 12, 13, 1].map(NodeId) {
+            let parts = vec![Bytes::from_static(b"part"); 100].into();
+            uploads.add(id, Upload { tag: 0, is_urgent: true, parts });
+            uploads.set_credit(id, 1000);
+        }
+        let turn = |_| uploads.take_turn(uploads.next(|_| true).unwrap(), 1, &mut Vec::new()).0.0;
+        assert_eq!(Vec::from_iter((0..9).map(turn)), [10, 1, 11, 1, 12, 1, 13, 1, 10]);
     }
 }

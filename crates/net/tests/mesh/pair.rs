@@ -46,6 +46,7 @@ pub fn config(me: NodeId, address: SocketAddr, limits: Limits) -> MeshConfig {
             pin: Pin::InForce,
         },
         roster: Roster {
+            shards: [].into(),
             key: key(me.0 as u8),
             seats: (0..3).map(peer).collect(),
             seatless: Vec::new(),
@@ -70,7 +71,8 @@ pub struct End {
 
 impl End {
     pub fn on(listener: TcpListener, config: MeshConfig) -> Self {
-        let (mesh, Inboxes { ordering, seatless, bulk }) = Mesh::start(config, listener).unwrap();
+        let (mesh, Inboxes { ordering, seatless, bulk, .. }) =
+            Mesh::start(config, listener).unwrap();
         Self { mesh, ordering, seatless, bulk }
     }
 

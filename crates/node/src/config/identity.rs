@@ -36,6 +36,7 @@ pub struct Identity {
     /// Its number.
     pub node: NodeId,
     seat: Option<ValidatorId>,
+    is_shard: bool,
     /// As they were when the file was read.
     pub(crate) secrets: Secrets,
     /// What tags its archive and its witness.
@@ -73,14 +74,15 @@ impl Identity {
                     return Err(FileError::new(key, KeyError::CoinShare, remedy));
                 }
                 let archive_key = ArchiveKey::of(file.present(), id);
-                Ok(Self { node, seat: Some(seat), secrets, archive_key, keyring })
+                Ok(Self { node, seat: Some(seat), is_shard: false, secrets, archive_key, keyring })
             }
             Secrets::Mirror(secret) => {
                 let chartered = charters.flat_map(|it| it.terms().mirrors.iter());
-                let listed = chartered
-                    .chain(cluster.mirrors.iter())
-                    .find(|it| it.signing_key == secret.public());
-                let listed = listed.ok_or_else(|| {
+                let listed = chartered.chain(cluster.mirrors.iter()).find_map(|mirror| {
+                    let (node, _) = mirror.nodes().find(|(_, key)| **key == secret.public())?;
+                    Some((node.id, node.id != mirror.node.id))
+                });
+                let (node, is_shard) = listed.ok_or_else(|| {
                     let remedy = format!(
                         "if a charter has added it, run `tidelog charter update` on the cluster file; {if_new}; before \
                          the first charter, list it with `tidelog found set-mirrors --add`; otherwise {remedy}"
@@ -88,7 +90,7 @@ impl Identity {
                     FileError::new(key, "the cluster file lists no mirror with this key", remedy)
                 })?;
                 let archive_key = ArchiveKey::derive(secret.signing_key().as_bytes(), id);
-                Ok(Self { node: listed.node.id, seat: None, secrets, archive_key, keyring: None })
+                Ok(Self { node, seat: None, is_shard, secrets, archive_key, keyring: None })
             }
         }
     }
@@ -108,6 +110,11 @@ impl Identity {
         self.seat.is_none()
     }
 
+    /// Whether it keeps a part of a mirror's batches (rule U8). It then counts as a mirror too.
+    pub fn is_shard(&self) -> bool {
+        self.is_shard
+    }
+
     pub(crate) fn holder(&self) -> Option<Holder> {
         Some(Holder { node: self.node, seat: self.seat? })
     }
@@ -115,6 +122,7 @@ impl Identity {
 
 impl fmt::Display for Identity {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} {}", if self.is_mirror() { "mirror" } else { "validator" }, self.node)
+        let seatless = if self.is_shard { "shard" } else { "mirror" };
+        write!(f, "{} {}", self.seat.map_or(seatless, |_| "validator"), self.node)
     }
 }

@@ -144,6 +144,9 @@ impl Config {
     /// slot `from`, if one is named (rule U3).
     pub fn of_mirror(self, from: Option<Slot>) -> Result<Self, FileError> {
         match self.me.is_mirror() {
+            true if self.me.is_shard() && from.is_some() => {
+                Err(self.refuse("a shard keeps what it is dealt", "give --from to its coordinator"))
+            }
             true => Ok(Self { from, ..self }),
             false => Err(self.refuse_role("node")),
         }
@@ -372,7 +375,7 @@ fn redirect(cluster: &mut Cluster, file: &NodeFile, path: &Path) -> Result<(), F
 /// the name that a charter gives it, since its clients' access goes by that.
 fn unchartered_new_name(old: &Cluster, new: &Cluster) -> Option<String> {
     let names = |cluster: &Cluster| {
-        let mirrors = cluster.mirrors.iter().map(|it| (it.node.id, &it.node.operator));
+        let mirrors = cluster.mirrors.nodes().map(|(it, _)| (it.id, &it.operator));
         let tables = (0..).map(NodeId).zip(&cluster.operators).chain(mirrors);
         BTreeSet::from_iter(tables.map(|(id, operator)| (id, operator.name.clone())))
     };

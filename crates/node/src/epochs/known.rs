@@ -1,6 +1,6 @@
 //! The newest epoch that a node has the proof of, and what that makes of the node.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -36,7 +36,7 @@ pub(crate) enum Role {
 pub(crate) struct Listing {
     pub node: Node,
     pub key: VerifyingKey,
-    /// A mirror has none.
+    /// A mirror has none, and nor has a shard.
     pub seat: Option<ValidatorId>,
     /// The last epoch so far that lists the key.
     pub last_epoch: u64,
@@ -92,7 +92,7 @@ impl Known {
         self.cluster.epoch()
     }
 
-    /// The validators in the order of their seats, and then the mirrors.
+    /// The validators in the order of their seats, and then the mirrors with their shards.
     pub fn present(&self) -> impl Iterator<Item = &Listing> {
         self.listings.iter().filter(|it| it.last_epoch == self.epoch())
     }
@@ -162,21 +162,40 @@ impl Known {
     /// Whom the mesh connects the node `me` to. That is nobody unless the others would take its key.
     pub(super) fn roster(&self, config: &Config, proven: &Charter) -> Roster {
         let (committee, me) = (&config.cluster.committee, &config.me);
+        let shards = self
+            .mirrors
+            .iter()
+            .flat_map(|mirror| mirror.shards.iter().map(|shard| (shard.node.id, mirror.node.id)));
+        let shards = BTreeMap::from_iter(shards);
         let peer = |id, key, address: &str, seat| {
-            let limits = peers::limits_of(self.cluster.thresholds(), committee.rules(), me, seat);
+            let mut limits =
+                peers::limits_of(self.cluster.thresholds(), committee.rules(), me, seat);
+            if shards.get(&id) == Some(&me.node) || shards.get(&me.node) == Some(&id) {
+                limits = peers::within_a_mirror(limits);
+            } else if let Some(mirror) = self.mirrors.of_node(id).filter(|it| it.node.id != id) {
+                limits = peers::of_a_shard(limits, mirror.shards.len());
+            }
             tidelog_net::Peer { id, key, address: address.into(), limits }
         };
-        let nodes =
-            match self.role {
-                Role::Member | Role::Outdated => Vec::from_iter(self.present().map(|it| {
+        // A shard talks only to the validators and to its coordinator.
+        let is_peer = |it: &&Listing| match (shards.get(&me.node), shards.get(&it.node.id)) {
+            _ if it.seat.is_some() || !me.is_mirror() || it.node.id == me.node => true,
+            (Some(own), _) => *own == it.node.id,
+            (None, its) => its.is_none_or(|it| *it == me.node),
+        };
+        let nodes = match self.role {
+            Role::Member | Role::Outdated => {
+                Vec::from_iter(self.present().filter(is_peer).map(|it| {
                     (it.seat, peer(it.node.id, it.key, &it.node.addresses.peer, it.seat))
-                })),
-                _ => vec![(me.seat(), peer(me.node, self.own_key.verifying_key(), "", me.seat()))],
-            };
+                }))
+            }
+            _ => vec![(me.seat(), peer(me.node, self.own_key.verifying_key(), "", me.seat()))],
+        };
         let with_seat = |has_seat: bool| {
             nodes.iter().filter(|it| it.0.is_some() == has_seat).map(|it| it.1.clone()).collect()
         };
         Roster {
+            shards,
             key: self.own_key.clone(),
             seats: with_seat(true),
             seatless: with_seat(false),
@@ -191,7 +210,7 @@ fn listings(cluster: &Cluster, charters: &[Arc<Charter>]) -> Vec<Listing> {
         let mirrors = if epoch == 0 { &cluster.mirrors } else { &terms.mirrors };
         let seats = (0..).map(ValidatorId).zip(&terms.seats);
         let seats = seats.map(|(seat, it)| (&it.node, it.keys.signing_key, Some(seat)));
-        let nodes = seats.chain(mirrors.iter().map(|it| (&it.node, it.signing_key, None)));
+        let nodes = seats.chain(mirrors.nodes().map(|(node, key)| (node, *key, None)));
         let last_listed = nodes.filter(|it| seen.insert(it.1)).map(|(node, key, seat)| Listing {
             node: cluster.locate(node),
             key: VerifyingKey::from_bytes(&key).expect("the charter has been checked"),

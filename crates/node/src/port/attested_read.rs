@@ -7,7 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tidelog_core::merkle::Tree;
-use tidelog_core::{Ack, Attestation, AttestedPage, Block, BlockPart, ChainLink, Slot, TopicProof};
+use tidelog_core::{
+    Ack, Attestation, AttestedPage, Block, BlockPart, ChainLink, Slot, TopicIndex, TopicProof,
+};
 use tidelog_store::Store;
 
 use super::order_proofs::Wanted;
@@ -18,6 +20,8 @@ use super::storage::{off_runtime, wait_until_retrieved};
 
 /// The most attestations in one page.
 const PAGE_BLOCKS: u64 = 256;
+/// An unjoined page ends with the batch that takes its batches past this size, since the topic may fill them.
+const UNJOINED_BYTES: usize = 16 << 20;
 
 /// The attestations of 1 to `limit` blocks, from the one that holds `from`, and the epoch in which they are signed.
 pub async fn attestations(
@@ -100,6 +104,29 @@ impl ProvenBlocks {
         let unsent = self.unsent.take().map(|acks| (self.blocks.clone(), acks));
         let (blocks, acks) = unsent.unwrap_or_default();
         Ok(AttestedPage { blocks, acks, parts })
+    }
+
+    /// The page of the first of `slots` without the proofs that shards have, and where it ends (rule U8).
+    pub async fn unjoined_page(
+        &mut self,
+        services: &Services,
+        topic: Bytes,
+        slots: Range<Slot>,
+    ) -> Result<(tidelog_api::AttestedPage, Slot), Rejection> {
+        let (start, leaves) = (slots.start, services.log.leaves(slots, UNJOINED_BYTES).await?);
+        let end = leaves.last().ok_or_else(|| unreadable(start))?.0.slot.next();
+        let empty = vec![TopicProof::default(); leaves.len()];
+        let mut page =
+            tidelog_api::AttestedPage::from(self.page(services, topic, (start..end, empty)).await?);
+        for (slot, (leaf, _)) in page.parts.iter_mut().flat_map(|it| &mut it.slots).zip(leaves) {
+            if let Some(contents) = leaf.contents.filter(|it| it.topics != TopicIndex::empty_root())
+            {
+                let root = Bytes::copy_from_slice(&contents.topics.0);
+                slot.signed.take_if(|signed| *signed == root);
+                (slot.topic, slot.awaited) = (None, Some(root));
+            }
+        }
+        Ok((page, end))
     }
 
     /// Those that end after `slot`.

@@ -32,6 +32,7 @@ use super::rejection::Rejection;
 use super::session::Session;
 use super::shared::{Shared, require_no_lagging_mirror};
 use super::tamper::Tamper;
+use super::topic_proofs::topic_proofs;
 
 /// Answers that may wait for a slow client. One of them may hold a batch.
 const ANSWERS: usize = 2;
@@ -65,6 +66,7 @@ pub fn routes(shared: &Arc<Shared>, tasks: &mut JoinSet<()>) -> axum::Router {
         .route(&method("Submit"), post(submit))
         .route(&method("GetHead"), post(get_head))
         .route(&method("Read"), post(read))
+        .route(&method("GetTopicProofs"), post(get_topic_proofs))
         .route(&method("FindTime"), post(find_time))
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("Carry"), post(carry))
@@ -204,6 +206,18 @@ async fn read(State(shared): State<Arc<Shared>>, request: Request) -> Result<Res
         response.headers_mut().insert(tidelog_api::READ_RATE_HEADER, rate.into());
     }
     Ok(response)
+}
+
+async fn get_topic_proofs(
+    State(shared): State<Arc<Shared>>,
+    request: Request,
+) -> Result<Response, Failed> {
+    let permit = Permit::of(request.extensions())?.require(Right::Read)?;
+    let (asked, mut bill) = (only_message(request, &permit).await?, permit.bill());
+    let (proofs, _charge) = topic_proofs(&shared, &permit, &bill, asked).await?;
+    let answer = encode(&proofs);
+    bill.add(answer.len());
+    Ok(respond_encoded(bill.pace(answer, permit.answers()).map(Ok::<_, Rejection>)))
 }
 
 async fn find_time(

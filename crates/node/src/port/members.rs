@@ -35,8 +35,8 @@ impl Members {
         let mut charters = cluster.charters();
         charters.extend((proven.terms().epoch > cluster.epoch()).then(|| proven.clone()));
         let newest = charters.last().expect("the founding charter is one").terms();
-        let unchartered = cluster.mirrors.iter().filter(|_| newest.epoch == 0);
-        let present = newest.nodes().map(|it| it.0).chain(unchartered.map(|it| &it.node));
+        let unchartered = cluster.mirrors.nodes().filter(|_| newest.epoch == 0);
+        let present = newest.nodes().chain(unchartered).map(|it| it.0);
         let stay = BTreeSet::from_iter(present.map(|node| node.id).chain([me]));
         let mut members = Self { former: cluster.former_mirror_names.clone(), ..Self::default() };
         for payer in newest.payers.iter() {
@@ -45,9 +45,8 @@ impl Members {
         }
         let own = coming.into_iter().flat_map(|it| it.terms().nodes()).filter(|it| it.0.id == me);
         let chartered = charters.iter().flat_map(|it| it.terms().nodes()).chain(own);
-        let mirrors = cluster.mirrors.iter().map(|it| (&it.node, &it.signing_key));
         let mut own_keys = BTreeSet::new();
-        for (node, key) in chartered.chain(mirrors) {
+        for (node, key) in chartered.chain(cluster.mirrors.nodes()) {
             own_keys.extend((node.id == me).then(|| Digest(*key).to_string()));
             let names =
                 if stay.contains(&node.id) { &mut members.present } else { &mut members.former };

@@ -155,6 +155,11 @@ impl Collector for Snapshot {
                 "1 until a mirror has all that was saved before its start.",
                 status.catching_up.into(),
             ),
+            (
+                "unheld_slots",
+                "Slots that may be held by none of its shards.",
+                status.unheld_slots as f64,
+            ),
             ("stalled_seconds", "Time for which a block is overdue.", seconds(status.stalled_ms)),
             (
                 "uplink_bytes_per_second",

@@ -48,6 +48,7 @@ mod submissions;
 mod tamper;
 mod timing;
 mod topic_indexes;
+mod topic_proofs;
 mod topic_read;
 mod unproven;
 

@@ -69,6 +69,8 @@ pub struct ReadStream {
     topic: Option<Bytes>,
     /// Only if its pages are to rest on attestations.
     attested: Option<ProvenBlocks>,
+    /// Whether its reader fetches the proofs in those from shards itself.
+    unjoined: bool,
     /// Whether the read is of attestations alone.
     attestations: bool,
     /// When the next page of the topic may be made.
@@ -119,6 +121,7 @@ impl ReadStream {
                 .map(|why| not_caught_up(services.role(), why, prefix, ordered)),
             topic: request.topic.clone(),
             attested: (request.attested && request.proofs).then(ProvenBlocks::default),
+            unjoined: request.unjoined && request.limit == 0,
             attestations: request.attestations,
             due: Instant::now(),
             remaining: if request.limit == 0 { u64::MAX } else { request.limit },
@@ -235,6 +238,16 @@ impl ReadStream {
         if let Some(blocks) = &mut self.attested {
             in_time(wanted, blocks.cover(&self.services, &self.permit, wanted)).await??;
             range.end = blocks.retrieved_until(&self.services, self.next).await?.min(range.end);
+            if self.unjoined && self.services.log.has_shards() {
+                let charge = self.bill.room(self.permit.answers(), PAGE_BYTES).await;
+                let (page, end) =
+                    blocks.unjoined_page(&self.services, topic, range.clone()).await?;
+                let page = Page { attested: Some(page), ..Page::default() };
+                self.bill.add(page.encoded_len());
+                let pause = if end == range.end { TOPIC_PAGE_EVERY } else { Duration::ZERO };
+                (self.next, self.due) = (end, Instant::now() + pause);
+                return Ok(Some((page, charge)));
+            }
         }
         let Some(mut charge) = self.charge(FETCH_BYTES, wait).await else { return Ok(None) };
         self.bill.begin(PAGE_BYTES);

@@ -18,7 +18,7 @@ use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
 use super::{events, grpc, http};
-use crate::reading::Reader;
+use crate::reading::{Reader, ShardStores};
 use axum::extract::State;
 use axum::middleware::map_response_with_state;
 use axum::response::Response;
@@ -83,6 +83,7 @@ impl Port {
         let listener = Listener::open(address, access.list.clone())?;
         let shared = Arc::new(Shared {
             services: RwLock::new(None),
+            shard: OnceLock::new(),
             metrics: Arc::new(Metrics::new(status.clone(), overview.clone(), listener.metrics())),
             status,
             overview,
@@ -165,6 +166,11 @@ impl Port {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// Serves a shard's proofs from `stores` from now on.
+    pub(crate) fn attach_shard(&self, stores: Arc<ShardStores>) {
+        self.shared.shard.get_or_init(|| stores);
     }
 
     /// Serves from `backend` from now on. This needs a tokio runtime.

@@ -13,7 +13,7 @@ use super::rejection::Rejection;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
-use crate::reading::Reader;
+use crate::reading::{Reader, ShardStores};
 use parking_lot::RwLock;
 use prost::Message;
 use std::sync::{Arc, OnceLock};
@@ -51,6 +51,8 @@ impl Services {
 /// What all connections share.
 pub struct Shared {
     pub services: RwLock<Option<Arc<Services>>>,
+    /// A shard has this, and never any services.
+    pub shard: OnceLock<Arc<ShardStores>>,
     pub status: StatusSource,
     pub overview: OverviewSource,
     /// That of this validator's lane.
@@ -66,6 +68,7 @@ impl Shared {
             it if matches!(it.membership(), Membership::Newcomer | Membership::Outdated) => {
                 Rejection::Unavailable(it.detail)
             }
+            it if it.shard => Rejection::Unavailable("this is a shard; ask its mirror".into()),
             _ => Rejection::away(),
         };
         let services = self.services.read().clone();

@@ -122,6 +122,12 @@ impl TopicIndexes {
     ) -> Result<Vec<TopicSlot>, Rejection> {
         let from = slots.start;
         let find_old = |way| self.find_old(way, topic, slots.clone(), enough, permit);
+        if self.look_up(from).0.is_none() {
+            let relayed = self.log.relay_topic(topic, slots.clone()).await?;
+            if !relayed.is_empty() {
+                return Ok(relayed);
+            }
+        }
         let mut is_archived = from < self.thinned_below();
         loop {
             let found = match self.look_up(from) {

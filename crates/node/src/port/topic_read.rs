@@ -42,17 +42,18 @@ impl Found {
         limit: u64,
     ) -> Result<Self, Rejection> {
         let mut found = Self { first: range.start, slots: Vec::new(), payments: 0, bytes: 0 };
-        let deadline = Instant::now() + PAGE_TIME;
+        let (deadline, is_relayed) = (Instant::now() + PAGE_TIME, services.log.has_shards());
         loop {
             let (rest, room) = (found.end()..range.end, PAGE_BYTES - found.bytes);
             for slot in services.topics.find(topic, rest, room, permit).await? {
                 found.push(slot);
-                if found.end() >= range.end || found.payments >= limit || found.bytes >= PAGE_BYTES
-                {
+                // What shards have sent would have to be sent again for the next page.
+                let is_full = found.bytes >= PAGE_BYTES && !is_relayed;
+                if found.end() >= range.end || found.payments >= limit || is_full {
                     return Ok(found);
                 }
             }
-            if Instant::now() >= deadline {
+            if Instant::now() >= deadline || found.bytes >= PAGE_BYTES {
                 return Ok(found);
             }
         }

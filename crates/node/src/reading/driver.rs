@@ -2,22 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
-use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use tidelog_core::{Epoch, FullBlock, Peer, ValidatorId, codec};
+use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot, ValidatorId, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Urgency, Who};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::Event::Retrieved;
-use tidelog_protocol::retrieval::{Input, Transfer};
-use tidelog_protocol::wire::retrieval::PART_BYTES;
+use tidelog_protocol::retrieval::{self, Input, Job, Storage, Transfer};
+use tidelog_protocol::wire::retrieval::{Message, PART_BYTES};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
-use super::log_stores::LogStores;
-use super::reader::Shared;
-use super::workers::Workers;
+use super::threads::Threads;
 
 /// How many inputs of each kind are taken before the state machine is polled.
 const BURST: usize = 64;
@@ -26,10 +23,19 @@ const LINKS_EVERY: Duration = Duration::from_millis(100);
 /// How long a part may wait for others. Waking this thread costs more than handling one.
 const PARTS_WAIT: Duration = Duration::from_millis(1);
 
+/// The stores, threads and readers behind a retriever: those of a whole log, or of a shard.
+pub(super) trait Host: Send {
+    fn storage(&self) -> &dyn Storage;
+    fn give(&self, job: Job);
+    fn publish(&self, event: retrieval::Event);
+    fn set_progress(&self, _retrieved: Slot, _behind_since: Option<std::time::Instant>) {}
+    fn set_has_shards(&self, _has_shards: bool) {}
+}
+
 pub(super) struct Driver {
     pub retriever: Box<dyn Retrieving>,
-    pub stores: LogStores,
-    pub shared: Arc<Shared>,
+    /// `None` at a validator.
+    pub me: Option<NodeId>,
     pub mesh: Mesh,
     /// How many the retriever knows of.
     pub seats: usize,
@@ -37,23 +43,32 @@ pub(super) struct Driver {
     pub blocks: watch::Receiver<Option<Arc<FullBlock>>>,
     pub epochs: watch::Receiver<Option<Epoch>>,
     pub requests: mpsc::Receiver<Input>,
-    /// Before `workers`, so that they find it closed and leave their queued tasks undone.
+    /// Before `host`, so that its workers find it closed and leave their queued tasks undone.
     pub outcomes: mpsc::UnboundedReceiver<Input>,
-    pub workers: Workers,
+    pub host: Box<dyn Host>,
+}
+
+/// Dropping this stops the thread, and waits until it and its workers have let go of the stores.
+pub(super) struct Running {
+    _stop: oneshot::Sender<()>,
+    _thread: Threads,
 }
 
 impl Driver {
-    /// Runs until the sender of `stopped` is dropped.
-    pub fn spawn(mut self, stopped: oneshot::Receiver<()>) -> io::Result<JoinHandle<()>> {
+    pub fn spawn(mut self) -> io::Result<Running> {
+        let (stop, stopped) = oneshot::channel();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
         let run = move || runtime.block_on(self.run(stopped));
-        thread::Builder::new().name("retrieval".into()).spawn(run)
+        let mut thread = Threads::new();
+        thread.spawn("retrieval", run)?;
+        Ok(Running { _stop: stop, _thread: thread })
     }
 
     async fn run(&mut self, mut stopped: oneshot::Receiver<()>) {
         let start = Instant::now();
         let (mut links_due, mut is_streaming) = (Duration::ZERO, false);
         let mut keys = self.mesh.seat_keys();
+        let mut shards = Arc::default();
         self.blocks.mark_changed();
         loop {
             // While an answer streams in, its full parts are taken many at a time. A shorter one ends it, and cannot wait.
@@ -85,6 +100,10 @@ impl Driver {
             let outcomes = std::iter::from_fn(|| self.outcomes.try_recv().ok()).take(BURST);
             let requests = std::iter::from_fn(|| self.requests.try_recv().ok()).take(BURST);
             let now = start.elapsed();
+            if !Arc::ptr_eq(&std::mem::replace(&mut shards, self.mesh.shards()), &shards) {
+                self.host.set_has_shards(shards.values().any(|it| Some(*it) == self.me));
+                self.retriever.handle(now, Input::Shards(shards.clone()));
+            }
             self.retriever.handle(now, Input::Budget(self.mesh.download_budget()));
             if now >= links_due {
                 links_due = now + LINKS_EVERY;
@@ -112,25 +131,27 @@ impl Driver {
     }
 
     fn step(&mut self, start: Instant) {
-        let step = self.retriever.poll(start.elapsed(), &self.stores);
+        let step = self.retriever.poll(start.elapsed(), self.host.storage());
         let mut outbox = self.mesh.outbox();
         for (peer, envelope) in &step.sends {
-            outbox.send(who(*peer), Channel::Bulk, codec::encode(envelope), Urgency::Prompt);
+            // Pacing would slow deals down just when a shard's link is full.
+            let is_deal = matches!(envelope.message, Message::Deals(_) | Message::Reports(_));
+            let channel = if is_deal { Channel::Control } else { Channel::Bulk };
+            outbox.send(who(*peer), channel, codec::encode(envelope), Urgency::Prompt);
         }
         drop(outbox);
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));
-        step.jobs.into_iter().for_each(|job| self.workers.give(job));
+        step.jobs.into_iter().for_each(|job| self.host.give(job));
         for event in step.events {
             if let Retrieved(entries) = &event
                 && let Some(last) = entries.last()
             {
                 tracing::debug!(target: "steps", "retrieved {}", last.slot().next());
             }
-            self.stores.note(&event);
-            self.shared.publish(event);
+            self.host.publish(event);
         }
         let behind_since = self.retriever.behind_since().map(|since| (start + since).into_std());
-        self.shared.set_progress(self.retriever.retrieved(), behind_since);
+        self.host.set_progress(self.retriever.retrieved(), behind_since);
     }
 
     fn transfer(&self, transfer: Transfer) {

@@ -11,12 +11,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_core::{
-    Batch, BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Peer,
-    Slot, Thresholds, ValidatorId, chunk_size, codec, merkle,
+    BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Peer, Slot,
+    Thresholds, ValidatorId, chunk_size, codec, merkle,
 };
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Evidence, Fetched, Outcome, Storage, Task,
 };
+use tidelog_protocol::wire::dealing::Ordered;
 use tidelog_protocol::wire::retrieval::{
     Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
 };
@@ -24,6 +25,7 @@ use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Accused, Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
+use super::entries::{entry_of, log_entry};
 
 /// How far repairs may take the whole log over its budget. Those that began while it had room fit, and are not
 /// downloaded in vain. Repairs that readers have begun would go on however full it is.
@@ -160,6 +162,16 @@ impl LogStores {
             Task::Backfill(blocks) => {
                 Outcome::Backfilled(self.wrote(self.store.blocks().backfill(&blocks)))
             }
+            Task::Survey(slots, with_leaves) => Outcome::Surveyed(slots, Vec::new(), with_leaves),
+            Task::FindBare(slots) => {
+                let bare = |slot| match self.store.log().has_only_leaf(slot).ok()? {
+                    true => Ordered::of(&*self.block_of(slot)?, slot).map(Some),
+                    false => Some(None),
+                };
+                let found = Vec::from_iter(slots.into_iter().map(bare));
+                let is_complete = found.iter().all(Option::is_some);
+                Outcome::FoundBare(found.into_iter().flatten().flatten().collect(), is_complete)
+            }
         }
     }
 
@@ -174,14 +186,8 @@ impl LogStores {
     /// The entry at `slot`, if the whole log has it whole. If it is retrieved but not whole, an
     /// [`Input::Recall`](tidelog_protocol::retrieval::Input::Recall) brings it back.
     pub fn read(&self, slot: Slot) -> Option<Entry> {
-        let Held::Whole(LogEntry { leaf, recoding, header, bytes, chunks, outline }) =
-            or_later(self.store.log().read(slot))?
-        else {
-            return None;
-        };
-        let batch = leaf.contents.map(|_| Batch::framed(&header, bytes)).transpose().ok()?;
-        let evidence = (!chunks.is_empty()).then_some(Evidence { slot, header, chunks });
-        Some(Entry { header, leaf, batch, outline, recoding, evidence, downloaded: 0 })
+        let Held::Whole(stored) = or_later(self.store.log().read(slot))? else { return None };
+        entry_of(stored)
     }
 
     /// A leaver's chunk of `slot` with its number: as it was stored, or coded again, or else what thinning has left of it
@@ -457,19 +463,6 @@ impl LogStores {
 /// The value, unless the stores lack it or cannot read it now.
 fn or_later<T>(read: tidelog_store::Result<Option<T>>) -> Option<T> {
     read.ok().flatten()
-}
-
-fn log_entry(entry: &Entry) -> LogEntry {
-    let bytes = entry.batch.as_ref().map(|batch| batch.bytes().clone()).unwrap_or_default();
-    let chunks = entry.evidence.as_ref().map(|it| it.chunks.clone()).unwrap_or_default();
-    LogEntry {
-        leaf: entry.leaf,
-        recoding: entry.recoding.clone(),
-        header: entry.header,
-        bytes,
-        chunks,
-        outline: entry.outline.clone(),
-    }
 }
 
 impl Storage for LogStores {

@@ -11,19 +11,24 @@
 //! | `serving` | read the stores and the archive for peers, and for the own chunks |
 //! | `maintenance` | keep the stores within their budgets, look for damage, and repeat failed reads |
 //!
-//! The client port sees only the [`Reader`].
+//! The client port sees only the [`Reader`]. A shard runs the same state machine on a store of its
+//! own, and its coordinator's readers get batches from there through a relay (rule U8).
 
 mod archive_cost;
 mod bucket_turns;
 mod driver;
+mod entries;
 mod log_stores;
 mod reader;
 mod recalls;
+mod relay;
+mod shard;
+mod shard_stores;
+mod threads;
 mod workers;
 
 use std::io;
 use std::sync::Arc;
-use std::thread::JoinHandle;
 
 use tidelog_core::{Chunk, Epoch, FullBlock, Header, Peer, Signer, Slot, ValidatorId, Verifier};
 use tidelog_net::{Inbox, Mesh};
@@ -31,13 +36,17 @@ pub use tidelog_protocol::retrieval::Entry;
 use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::{Retriever, Retrieving, Summary};
 use tidelog_store::Store;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{mpsc, watch};
 
-use self::driver::Driver;
+use self::driver::{Driver, Running};
 pub use self::log_stores::LogStores;
 use self::reader::Shared;
 pub use self::reader::{Portion, Reader, ReadingStatus, Stopped};
 pub use self::recalls::{Payer, Share};
+pub(crate) use self::relay::RELAY_SLOTS;
+use self::relay::Relay;
+pub(crate) use self::shard::Shard;
+pub(crate) use self::shard_stores::{Found, ShardStores};
 use self::workers::Workers;
 
 /// How many requests of readers may wait for the state machine. A reader repeats one that is dropped.
@@ -55,6 +64,8 @@ pub struct Setup {
     pub mesh: Mesh,
     /// What arrives on the Bulk channel.
     pub inbox: Inbox,
+    /// What arrives from a mirror's shards for its readers.
+    pub relayed: Inbox,
     /// Whether it downloads only what it must restore (rule S8).
     pub vote_only: bool,
 }
@@ -63,17 +74,21 @@ pub struct Setup {
 pub struct Reading {
     reader: Reader,
     inlet: Inlet,
-    driver: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+    _driver: Running,
 }
 
-/// Starts the threads. An honest validator's `wrap` is `|retriever| Box::new(retriever)`.
+/// Starts the threads, and a mirror's relay on the current runtime. An honest validator's `wrap` is `|retriever| Box::new(retriever)`.
 pub fn start(
     setup: Setup,
     wrap: impl FnOnce(Retriever) -> Box<dyn Retrieving>,
 ) -> io::Result<Reading> {
-    let Setup { verifier, signer, store, mesh, inbox, vote_only } = setup;
+    let Setup { verifier, signer, store, mesh, inbox, relayed, vote_only } = setup;
     let stores = LogStores::new(store.clone()).with_vote_only(vote_only);
     stores.refile_evidence();
+    let me = match store.me() {
+        Peer::Mirror(id) => Some(id),
+        Peer::Validator(_) => None,
+    };
     let seats = verifier.thresholds().n;
     let retriever = wrap(match (store.me(), signer) {
         (Peer::Validator(_), Some(signer)) => Retriever::new(verifier, signer, store.log().len()),
@@ -83,26 +98,18 @@ pub fn start(
 
     let (request, requests) = mpsc::channel(READER_REQUESTS);
     let (done, outcomes) = mpsc::unbounded_channel();
-    let (stop, stopped) = oneshot::channel();
     let (newest, blocks) = watch::channel(None);
     let (epoch, epochs) = watch::channel(None);
-    let shared = Arc::new(Shared::new(stores.clone(), request.clone()));
-    let workers = Workers::start(&stores, &mesh, &done)?;
+    let shared = Arc::new(Shared::new(
+        stores.clone(),
+        request.clone(),
+        me.map(|me| Relay::start(me, &mesh, relayed)),
+    ));
+    let host = Box::new(Workers::start(&stores, shared.clone(), &mesh, &done)?);
     let inlet = Inlet { newest, epoch, request, stores: stores.clone() };
-    let driver = Driver {
-        retriever,
-        stores,
-        workers,
-        shared: shared.clone(),
-        mesh,
-        seats,
-        inbox,
-        blocks,
-        epochs,
-        outcomes,
-        requests,
-    };
-    Ok(Reading { reader: Reader::new(shared), inlet, driver: Some((stop, driver.spawn(stopped)?)) })
+    let driver =
+        Driver { retriever, me, host, mesh, seats, inbox, blocks, epochs, outcomes, requests };
+    Ok(Reading { reader: Reader::new(shared), inlet, _driver: driver.spawn()? })
 }
 
 impl Reading {
@@ -114,16 +121,6 @@ impl Reading {
     /// The handle for ordering.
     pub fn inlet(&self) -> Inlet {
         self.inlet.clone()
-    }
-}
-
-impl Drop for Reading {
-    fn drop(&mut self) {
-        if let Some((stop, driver)) = self.driver.take() {
-            drop(stop);
-            // A thread that panicked has said so already.
-            let _ = driver.join();
-        }
     }
 }
 

@@ -4,23 +4,28 @@
 //! state machine, and looks again whenever there is news. It repeats its request while it waits,
 //! so a request may be dropped anywhere. What must be recalled is charged to its client: see [`super::recalls`].
 
+use std::collections::BTreeMap;
 use std::hash::RandomState;
 use std::num::NonZero;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
-use tidelog_core::{Ack, Body, CheckpointProof, Slot};
+use tidelog_core::{Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicSlot};
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
 };
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::entries::entry_of;
 use super::log_stores::LogStores;
 use super::recalls::{Payer, Recalls, Run, Turn, Weight};
+use super::relay::{PATIENCE, RELAY_BYTES, RELAY_SLOTS, Relay};
+use super::shard_stores::Found;
 
 /// The newest entries stay in memory, where followers and receipts want them.
 const RECENT_BYTES: NonZero<usize> = NonZero::new(16 << 20).unwrap();
@@ -36,6 +41,8 @@ const PROOFS: NonZero<usize> = NonZero::new(1024).unwrap();
 const ARCHIVE_THREADS: usize = 4;
 /// How often a request is repeated.
 const REPEAT: Duration = Duration::from_millis(250);
+/// How long a shard's batches are still taken, while they are also being rebuilt.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How much to read at once. It ends with the entry that reaches any of these.
 #[derive(Clone, Copy)]
@@ -71,6 +78,8 @@ pub struct ReadingStatus {
     pub useful_download_bytes: u64,
     /// The batches that were found invalid.
     pub invalid_batches: u64,
+    /// At a coordinator: the slots that may be held by no shard.
+    pub unheld_slots: u64,
 }
 
 /// Reading has stopped, because the validator is shutting down.
@@ -102,6 +111,7 @@ struct State {
     bytes_read: u64,
     useful_download_bytes: u64,
     invalid_batches: u64,
+    unheld_slots: u64,
 }
 
 /// What the state machine's thread and the readers share.
@@ -114,10 +124,12 @@ pub(super) struct Shared {
     state: Mutex<State>,
     archive_turns: Arc<Semaphore>,
     recalls: Recalls,
+    /// Only at a mirror.
+    relay: Option<Relay>,
 }
 
 impl Shared {
-    pub fn new(stores: LogStores, requests: mpsc::Sender<Input>) -> Self {
+    pub fn new(stores: LogStores, requests: mpsc::Sender<Input>, relay: Option<Relay>) -> Self {
         let state = State {
             recent: Entries::with_scale(RECENT_BYTES, ByLength),
             recalled: Entries::with_scale(RECALLED_BYTES, ByLength),
@@ -129,17 +141,29 @@ impl Shared {
             bytes_read: 0,
             useful_download_bytes: 0,
             invalid_batches: 0,
+            unheld_slots: 0,
         };
         let retrieved = watch::Sender::new(stores.store().log().len());
         let (news, state) = (watch::Sender::new(()), Mutex::new(state));
         let archive_turns = Arc::new(Semaphore::new(ARCHIVE_THREADS));
-        Self { stores, requests, retrieved, news, state, archive_turns, recalls: Recalls::new() }
+        Self {
+            stores,
+            requests,
+            retrieved,
+            news,
+            state,
+            archive_turns,
+            recalls: Recalls::new(),
+            relay,
+        }
     }
 
     pub fn publish(&self, event: Event) {
         let mut state = self.state.lock();
         match event {
-            Event::Retrieved(entries) => {
+            Event::Retrieved(mut entries) => {
+                let bare = entries.extract_if(.., |it| it.is_bare());
+                state.bytes_read += bare.map(|it| u64::from(it.header.length)).sum::<u64>();
                 // A run gets its slots in this way if the log was cut back meanwhile.
                 self.recalls.offer(&entries);
                 for entry in entries {
@@ -165,7 +189,8 @@ impl Shared {
             }
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
-            Event::Legacy(_) => return,
+            Event::Unheld(slots) => return state.unheld_slots = slots,
+            Event::Legacy(_) | Event::Coordinator(_) => return,
         }
         self.news.send_replace(());
     }
@@ -225,7 +250,7 @@ impl Reader {
         portion: Portion,
         payer: Payer<'_>,
     ) -> Result<Vec<Entry>, Stopped> {
-        let mut news = self.0.news.subscribe();
+        let (mut news, mut relaying) = (self.0.news.subscribe(), None);
         loop {
             let end = *self.0.retrieved.borrow();
             if from >= end {
@@ -236,6 +261,13 @@ impl Reader {
             if entries.is_empty() {
                 let reader = self.clone();
                 entries = self.on_disk(move |_| reader.at_hand(from, portion)).await?;
+            }
+            if entries.is_empty() && relaying.is_none() && self.has_shards() {
+                let (progress, mut arrivals) = watch::channel(());
+                let relay = self.clone().relay_batches(from..end, portion, progress);
+                relaying = Some(AbortOnDropHandle::new(tokio::spawn(relay)));
+                while let Ok(Ok(())) = tokio::time::timeout(PATIENCE, arrivals.changed()).await {}
+                continue;
             }
             if entries.is_empty() && self.needs_archive(from).await? {
                 let turn = {
@@ -253,6 +285,10 @@ impl Reader {
             if !entries.is_empty() {
                 return Ok(entries);
             }
+            // What the shards have just sent need not be rebuilt.
+            let relayed =
+                (from.0..end.0).map(Slot).take(relaying.as_ref().map_or(0, |_| RELAY_SLOTS));
+            let end = relayed.skip(1).find(|it| self.in_memory(*it, None).is_some()).unwrap_or(end);
             self.recall(from..end, payer).await?;
             // Other news is no reason to read the disk and the archive again.
             let arrives = async {
@@ -262,6 +298,88 @@ impl Reader {
             };
             let _ = tokio::time::timeout(REPEAT, arrives).await;
         }
+    }
+
+    /// Whether this is a coordinator, whose shards keep the batches (rule U8).
+    pub fn has_shards(&self) -> bool {
+        self.0.relay.as_ref().is_some_and(|it| !it.shards().is_empty())
+    }
+
+    /// The leaves of the first of `slots`, each with its batch's length. They end with the one that
+    /// takes those past `bytes`, or before one that cannot be read.
+    pub async fn leaves(
+        &self,
+        slots: Range<Slot>,
+        bytes: usize,
+    ) -> Result<Vec<(Leaf, usize)>, Stopped> {
+        self.on_disk(move |stores| {
+            let (mut room, slots) =
+                (bytes, (slots.start.0..slots.end.0).map(Slot).take(RELAY_SLOTS));
+            let leaf = |slot| {
+                let length =
+                    stores.block_of(slot).filter(|_| room > 0)?.header(slot)?.length as usize;
+                room = room.saturating_sub(length);
+                Some((stores.store().log().leaf(slot).ok()??, length))
+            };
+            slots.map_while(leaf).collect()
+        })
+        .await
+    }
+
+    /// Puts what the shards have of the first `portion` of `slots` among the recalled entries, and
+    /// tells `progress` of each. A reader of more than one slot will soon want the next portions too.
+    async fn relay_batches(
+        self,
+        slots: Range<Slot>,
+        portion: Portion,
+        progress: watch::Sender<()>,
+    ) -> Option<()> {
+        let slots =
+            slots.start..slots.end.min(slots.start.plus(portion.slots.min(RELAY_SLOTS as u64)));
+        let bytes = if portion.bytes > 1 { RELAY_BYTES } else { 1 };
+        let leaves = self.leaves(slots, bytes).await.ok()?;
+        let is_wanted = |(leaf, length): &&(Leaf, usize)| {
+            *length > 0 && self.in_memory(leaf.slot, None).is_none()
+        };
+        let wanted = leaves.iter().filter(is_wanted).map(|(leaf, _)| leaf.slot).collect();
+        let take = |_, found| {
+            let Found::Whole(stored) = found else { return };
+            let entry =
+                entry_of(*stored).filter(|it| leaves.iter().any(|(leaf, _)| *leaf == it.leaf));
+            self.0.publish(Event::Recalled(Vec::from_iter(entry)));
+            progress.send_replace(());
+        };
+        self.0.relay.as_ref()?.ask((wanted, None), RELAY_TIMEOUT, take).await;
+        Some(())
+    }
+
+    /// What the first of `slots` list under `topic`, as far as the shards say so soon. That may be none.
+    pub async fn relay_topic(
+        &self,
+        topic: &[u8],
+        slots: Range<Slot>,
+    ) -> Result<Vec<TopicSlot>, Stopped> {
+        let Some(relay) = self.0.relay.as_ref().filter(|_| self.has_shards()) else {
+            return Ok(Vec::new());
+        };
+        let (leaves, mut proofs) = (self.leaves(slots, RELAY_BYTES).await?, BTreeMap::new());
+        let lists_any =
+            |leaf: &&Leaf| leaf.contents.is_some_and(|it| it.topics != TopicIndex::empty_root());
+        let wanted = leaves.iter().map(|it| &it.0).filter(lists_any).map(|it| it.slot).collect();
+        let take = |slot, found| {
+            if let Found::Topic(proof) = found {
+                proofs.insert(slot, proof);
+            }
+        };
+        relay.ask((wanted, Some(Bytes::copy_from_slice(topic))), PATIENCE, take).await;
+        let narrow = |(Leaf { slot, header, contents, kind, time }, _)| {
+            let proof = proofs.remove(&slot).unwrap_or_default();
+            let holds = contents.is_none_or(|it| proof.root(topic) == Ok(it.topics));
+            let contents =
+                contents.map(|it| TopicContents { count: it.count, root: it.root, topic: proof });
+            holds.then_some(TopicSlot { header, contents, kind, time })
+        };
+        Ok(leaves.into_iter().map_while(narrow).collect())
     }
 
     /// The entry at an ordered `slot`. A validator that only votes fetches that one slot from its peers,
@@ -470,6 +588,7 @@ impl Reader {
             bytes_read: state.bytes_read,
             useful_download_bytes: state.useful_download_bytes,
             invalid_batches: state.invalid_batches,
+            unheld_slots: if self.has_shards() { state.unheld_slots } else { 0 },
         }
     }
 

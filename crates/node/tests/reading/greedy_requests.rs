@@ -15,7 +15,7 @@ use tidelog_core::{
     NodeId, Rules, Slot, SlotKind, SlotTime, Thresholds, ValidatorId, deal,
 };
 use tidelog_net::{
-    Hello, Inbox, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
+    Hello, Inboxes, Limits, Mesh, MeshConfig, Peer, PerChannel, Pin, Roster, WIRE_VERSIONS,
 };
 use tidelog_node::reading::{self, Reading};
 use tidelog_protocol::retrieval::{Input, Outcome, Step, Storage};
@@ -109,7 +109,7 @@ fn thinned_log(settings: Settings, bucket: Arc<Bucket>) -> Arc<Store> {
     Arc::new(store)
 }
 
-async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
+async fn lonely_mesh(committee: &Committee) -> (Mesh, Inboxes) {
     let key = |id: usize| SigningKey::from_bytes(&[id as u8 + 1; 32]);
     let limits = Limits {
         message_bytes: 1 << 20,
@@ -137,6 +137,7 @@ async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
             pin: Pin::InForce,
         },
         roster: Roster {
+            shards: [].into(),
             key: key(ME.index()),
             seats: (0..N).map(peer).collect(),
             seatless: Vec::new(),
@@ -146,7 +147,7 @@ async fn lonely_mesh(committee: &Committee) -> (Mesh, Inbox) {
     };
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (mesh, inboxes) = Mesh::start(config, listener).unwrap();
-    (mesh, inboxes.bulk)
+    (mesh, inboxes)
 }
 
 /// Shows the test each answer that the stores have found.
@@ -198,13 +199,15 @@ impl Server {
     fn start(store: Arc<Store>, inputs: Vec<Input>) -> Self {
         let dealt = deal(N, Rules::for_size(N), &mut ChaCha8Rng::seed_from_u64(1)).unwrap();
         let (committee, runtime) = (Arc::new(dealt.0), Runtime::new().unwrap());
-        let (mesh, inbox) = runtime.block_on(lonely_mesh(&committee));
+        let (mesh, Inboxes { bulk: inbox, relay: relayed, .. }) =
+            runtime.block_on(lonely_mesh(&committee));
         let signer = Arc::new(Keyring::new(committee.clone(), &dealt.1[ME.index()]).unwrap());
         let setup = reading::Setup {
             verifier: committee,
             signer: Some(signer),
             store,
             mesh,
+            relayed,
             inbox,
             vote_only: false,
         };

@@ -7,6 +7,9 @@
 //! want is not written. Repairs here and there would cut the damage into short runs, each with round
 //! trips of its own, and would leave packs in the archive that each span most of the log.
 //!
+//! A coordinator deals its new slots to shards, and appends their leaves alone. A shard takes in only
+//! what it is dealt, in any order (rule U8).
+//!
 //! When the whole log is cut back, the buffer starts afresh while tasks from before may still be
 //! running. So the outcome of a task counts only for the slots that hold its ticket (rule R10).
 
@@ -16,13 +19,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{FullBlock, Header, Slot, SlotKind, SlotTime, Thresholds, ValidatorId};
+use tidelog_core::{FullBlock, Header, Leaf, Slot, Thresholds, ValidatorId};
 
 use super::chunks::Chunks;
 use super::judge::{Entry, Failure, Gathered, Judgement, Material};
 use super::step::{Event, Step, Storage, Task};
 use super::ticket::Ticket;
 use crate::timer::Timer;
+use crate::wire::dealing::Ordered;
 use crate::wire::retrieval::path_bytes;
 
 /// The budget for new slots: what a fast link brings while one slot waits for a late source and
@@ -65,19 +69,23 @@ enum Claim {
     Evidence,
     /// Restoring, for the batch's share. Otherwise it is like `Evidence`, but it need not be retrieved.
     Share,
+    /// A shard's coordinator. It takes the budget for new slots, and is written like a repair.
+    Coordinator,
 }
 
 struct Buffered {
-    header: Header,
+    batch: Ordered,
     code: Thresholds,
-    kind: SlotKind,
-    time: SlotTime,
+    /// What it is charged.
+    bytes: usize,
     claim: Claim,
     stage: Stage,
 }
 
 enum Stage {
     Gathering(Box<Chunks>),
+    /// A shard is to report its leaf.
+    Dealt,
     /// Its material waits for the next poll.
     Gathered,
     /// This [`Task::Judge`] has it.
@@ -99,6 +107,8 @@ pub struct Failed {
 pub struct DownloadBuffer {
     /// Those of the largest committee so far, by which every slot is charged.
     thresholds: Thresholds,
+    /// Whether new slots are dealt to shards.
+    pub deals: bool,
     slots: BTreeMap<Slot, Buffered>,
     /// The durable prefix. The new slots are from here to `admitted`.
     retrieved: Slot,
@@ -120,6 +130,7 @@ impl DownloadBuffer {
     pub fn new(thresholds: Thresholds, retrieved: Slot, append_retry: Duration) -> Self {
         Self {
             thresholds,
+            deals: false,
             slots: BTreeMap::new(),
             retrieved,
             admitted: retrieved,
@@ -132,10 +143,6 @@ impl DownloadBuffer {
             append_retry,
             block: None,
         }
-    }
-
-    fn charge(&self, header: &Header) -> usize {
-        header.length as usize + slot_bytes(self.thresholds)
     }
 
     pub fn retrieved(&self) -> Slot {
@@ -171,6 +178,7 @@ impl DownloadBuffer {
             buffered.claim = match buffered.claim {
                 Claim::Readers | Claim::Both => Claim::Both,
                 Claim::Validator | Claim::Evidence | Claim::Share => Claim::Validator,
+                Claim::Coordinator => Claim::Coordinator,
             };
         }
         new
@@ -212,11 +220,39 @@ impl DownloadBuffer {
     /// The entry of a new `slot` that is judged and not yet durable. It may stay so for long, as while the
     /// whole log has no room, and a recall cannot take the slot in meanwhile.
     pub fn judged_entry(&self, slot: Slot) -> Option<&Entry> {
-        match &self.slots.get(&slot)?.stage {
-            Stage::Judged(entry) => Some(entry),
-            Stage::Appending => self.appending.as_ref()?.1.iter().find(|it| it.slot() == slot),
-            _ => None,
+        let entry = match &self.slots.get(&slot)?.stage {
+            Stage::Judged(entry) => entry,
+            Stage::Appending => self.appending.as_ref()?.1.iter().find(|it| it.slot() == slot)?,
+            _ => return None,
+        };
+        Some(entry).filter(|it| !it.is_bare())
+    }
+
+    /// The batch at `slot`, while its leaf is awaited from a shard.
+    pub fn dealt(&self, slot: Slot) -> Option<Ordered> {
+        self.slots.get(&slot).filter(|it| matches!(it.stage, Stage::Dealt)).map(|it| it.batch)
+    }
+
+    /// Takes a shard's verdict on a dealt slot, if it is about the batch that was ordered there.
+    pub fn take_leaf(&mut self, leaf: Leaf) {
+        if let Some(Ordered { header, .. }) = self.dealt(leaf.slot).filter(|it| it.fits(&leaf)) {
+            let (batch, outline, recoding, evidence, downloaded) = Default::default();
+            let entry = Entry { header, leaf, batch, outline, recoding, evidence, downloaded };
+            self.move_on([leaf.slot], || Stage::Judged(entry.clone().into()));
         }
+    }
+
+    /// At a shard, takes in a `batch` under this `code`. Says whether it was new, and there was room.
+    pub fn take_deal(&mut self, batch: Ordered, code: Thresholds) -> bool {
+        let room = BUFFER_BYTES.saturating_sub(self.new_bytes);
+        let is_new = !self.slots.contains_key(&batch.slot);
+        let charged = is_new.then(|| self.insert(batch, code, Claim::Coordinator, room)).flatten();
+        charged.inspect(|bytes| self.new_bytes += bytes).is_some()
+    }
+
+    /// Drops such a batch if it is still being gathered. Says whether it did.
+    pub fn forget_deal(&mut self, slot: Slot) -> bool {
+        self.forget_as(Claim::Coordinator, slot)
     }
 
     /// Drops `slot` if it is still being gathered, and only for readers. Says whether it did.
@@ -241,12 +277,11 @@ impl DownloadBuffer {
     }
 
     fn remove_recalled(&mut self, slot: Slot) {
-        let Some(Buffered { header, claim, .. }) = self.slots.remove(&slot) else { return };
+        let Some(Buffered { bytes, claim, .. }) = self.slots.remove(&slot) else { return };
         match claim {
-            Claim::Validator | Claim::Evidence | Claim::Share => {
-                self.recalled_bytes -= self.charge(&header)
-            }
-            Claim::Readers | Claim::Both => self.readers_bytes -= self.charge(&header),
+            Claim::Validator | Claim::Evidence | Claim::Share => self.recalled_bytes -= bytes,
+            Claim::Readers | Claim::Both => self.readers_bytes -= bytes,
+            Claim::Coordinator => self.new_bytes -= bytes,
         }
     }
 
@@ -288,39 +323,49 @@ impl DownloadBuffer {
             if !self.block.as_ref().is_some_and(|block| block.block.contains(slot)) {
                 self.block = storage.block_of(slot);
             }
-            let found = self
-                .block
-                .as_ref()
-                .and_then(|it| Some((*it.header(slot)?, it.code(), it.kind(slot)?)));
-            let Some((header, code, kind)) =
-                found.filter(|(header, ..)| used + self.charge(header) <= room)
-            else {
-                break;
-            };
-            let time = self.block.as_ref().map(|it| it.block.slot_time()).unwrap_or_default();
-            let stage = Stage::Gathering(Box::default());
-            self.slots.insert(slot, Buffered { header, code, kind, time, claim, stage });
-            if header.length == 0 {
-                self.gather(slot, Material::Chunks(Vec::new()));
-            }
-            new.push((slot, header));
-            used += self.charge(&header);
+            let found =
+                self.block.as_ref().and_then(|it| Some((Ordered::of(it, slot)?, it.code())));
+            let Some((batch, code)) = found else { break };
+            let Some(bytes) = self.insert(batch, code, claim, room - used) else { break };
+            new.push((slot, batch.header));
+            used += bytes;
             slot = slot.next();
         }
         (new, used)
     }
 
+    /// Returns what the slot is charged, unless that is more than there is `room` for.
+    fn insert(
+        &mut self,
+        batch: Ordered,
+        code: Thresholds,
+        claim: Claim,
+        room: usize,
+    ) -> Option<usize> {
+        let (slot, length) = (batch.slot, batch.header.length as usize);
+        let is_dealt =
+            self.deals && length > 0 && claim == Claim::Validator && slot >= self.retrieved;
+        let (stage, held) =
+            if is_dealt { (Stage::Dealt, 0) } else { (Stage::Gathering(Box::default()), length) };
+        let bytes = Some(held + slot_bytes(self.thresholds)).filter(|it| *it <= room)?;
+        self.slots.insert(slot, Buffered { batch, code, bytes, claim, stage });
+        if length == 0 {
+            self.gather(slot, Material::Chunks(Vec::new()));
+        }
+        Some(bytes)
+    }
+
     /// The header at `slot`, while the batch is being gathered.
     pub fn gathering(&self, slot: Slot) -> Option<&Header> {
         let buffered = self.slots.get(&slot)?;
-        matches!(buffered.stage, Stage::Gathering(_)).then_some(&buffered.header)
+        matches!(buffered.stage, Stage::Gathering(_)).then_some(&buffered.batch.header)
     }
 
     /// The header at `slot`, its code and its chunks so far, while the batch is being gathered.
     pub(super) fn chunks(&mut self, slot: Slot) -> Option<(&Header, Thresholds, &mut Chunks)> {
         match self.slots.get_mut(&slot)? {
-            Buffered { header, code, stage: Stage::Gathering(chunks), .. } => {
-                Some((header, *code, chunks))
+            Buffered { batch, code, stage: Stage::Gathering(chunks), .. } => {
+                Some((&batch.header, *code, chunks))
             }
             _ => None,
         }
@@ -332,7 +377,7 @@ impl DownloadBuffer {
             && matches!(buffered.stage, Stage::Gathering(_))
         {
             buffered.stage = Stage::Gathered;
-            let Buffered { header, code, kind, time, .. } = *buffered;
+            let Buffered { batch: Ordered { header, kind, time, .. }, code, .. } = *buffered;
             self.gathered.push(Gathered { slot, header, code, kind, time, material });
         }
     }
@@ -353,10 +398,9 @@ impl DownloadBuffer {
                 .filter(|it| matches!(&it.stage, Stage::Judging(of) if of == ticket));
             let Some(buffered) = buffered else { continue };
             assert!(
-                entry
-                    .as_ref()
-                    .ok()
-                    .is_none_or(|entry| entry.slot() == slot && entry.header == buffered.header),
+                entry.as_ref().ok().is_none_or(
+                    |entry| entry.slot() == slot && entry.header == buffered.batch.header
+                ),
                 "a verdict is for the header that was ordered at its slot"
             );
             let is_recalled = slot < self.retrieved || buffered.claim != Claim::Validator;
@@ -373,7 +417,7 @@ impl DownloadBuffer {
                         pass = pass.for_evidence(self.thresholds);
                     }
                     buffered.stage = Stage::Gathering(Box::new(pass));
-                    failed.push(Failed { slot, header: buffered.header, failure });
+                    failed.push(Failed { slot, header: buffered.batch.header, failure });
                 }
             }
         }
@@ -389,7 +433,9 @@ impl DownloadBuffer {
         let mut wanted = Vec::new();
         for entry in recalled {
             match self.slots.get(&entry.slot()).map(|it| it.claim) {
-                Some(Claim::Validator | Claim::Both) => wanted.push(entry.clone()),
+                Some(Claim::Validator | Claim::Both | Claim::Coordinator) => {
+                    wanted.push(entry.clone())
+                }
                 Some(Claim::Readers | Claim::Evidence | Claim::Share) | None => {
                     self.remove_recalled(entry.slot())
                 }
@@ -421,14 +467,22 @@ impl DownloadBuffer {
 
     /// Goes on from `durable` slots, since the whole log was cut back or has adopted slots.
     pub fn start_afresh(&mut self, durable: Slot) {
-        *self = Self::new(self.thresholds, durable, self.append_retry);
+        *self =
+            Self { deals: self.deals, ..Self::new(self.thresholds, durable, self.append_retry) };
+    }
+
+    /// Takes its slots in anew, since from now on it `deals` them or has stopped to.
+    pub fn begin_again(&mut self, deals: bool) {
+        let fresh = Self { deals, ..Self::new(self.thresholds, self.retrieved, self.append_retry) };
+        let earlier = mem::replace(self, fresh);
+        self.take_over(earlier);
     }
 
     /// Has a new buffer wait for the append of an `earlier` one, whose slots must still be announced.
     pub fn take_over(&mut self, mut earlier: Self) {
         earlier.slots.retain(|_, it| matches!(it.stage, Stage::Appending));
         self.admitted = self.retrieved.plus(earlier.slots.len() as u64);
-        self.new_bytes = earlier.slots.values().map(|it| self.charge(&it.header)).sum();
+        self.new_bytes = earlier.slots.values().map(|it| it.bytes).sum();
         (self.slots, self.appending) = (earlier.slots, earlier.appending);
     }
 
@@ -452,8 +506,7 @@ impl DownloadBuffer {
         }
         for entry in &entries {
             assert_eq!(entry.slot(), self.retrieved, "the retrieved prefix has no gaps (rule R3)");
-            self.slots.remove(&entry.slot());
-            self.new_bytes -= self.charge(&entry.header);
+            self.new_bytes -= self.slots.remove(&entry.slot()).map_or(0, |it| it.bytes);
             self.retrieved = entry.slot().next();
         }
         if !entries.is_empty() {
@@ -496,7 +549,7 @@ impl DownloadBuffer {
                     break;
                 }
             }
-            bytes += buffered.header.length as usize;
+            bytes += if self.deals { 0 } else { buffered.batch.header.length as usize };
         }
         if !entries.is_empty() {
             self.appending = Some((step.start(Task::Append(entries.clone())), entries));

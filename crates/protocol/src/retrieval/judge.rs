@@ -15,7 +15,7 @@ pub struct Entry {
     pub header: Header,
     /// The slot and the verdict, as checkpoints commit to them.
     pub leaf: Leaf,
-    /// The batch, or `None` if it is invalid.
+    /// The batch, or `None` if it is invalid or the entry is [bare](Self::is_bare).
     pub batch: Option<Batch>,
     /// The batch's encoded [`TopicOutline`], on its way to the disk. An entry that is read back has none.
     pub outline: Bytes,
@@ -32,6 +32,11 @@ impl Entry {
     /// Its slot.
     pub fn slot(&self) -> Slot {
         self.leaf.slot
+    }
+
+    /// Whether it has only the leaf of a valid batch, whose bytes are with a shard (rule U8).
+    pub fn is_bare(&self) -> bool {
+        self.batch.is_none() && self.leaf.contents.is_some()
     }
 
     /// What proves its contents to a reader that has its header (rule O7). If it is unclean and its

@@ -1,16 +1,18 @@
 //! What goes into retrieval, and what it asks of the world.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Peer,
-    Slot, ValidatorId, ValidatorSet,
+    Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Leaf,
+    NodeId, Peer, Slot, ValidatorId, ValidatorSet,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
 use super::share::Fetched;
 use super::ticket::Ticket;
+use crate::wire::dealing::{Ordered, Progress, Standing};
 use crate::wire::retrieval::{Answer, Envelope, Holding, Legacy, Message, Question};
 
 /// Something that happened.
@@ -40,6 +42,8 @@ pub enum Input {
     /// From now on, other keys speak for these seats. What the former keys have said no longer counts, or
     /// their liars would add to today's (rule H7). It comes before any message of the new keys.
     NewHolders(ValidatorSet),
+    /// The cluster has these shards from now on, each with its coordinator (rule U8).
+    Shards(Arc<BTreeMap<NodeId, NodeId>>),
     /// Somebody waits for an [`Event::Proved`] of this slot, or an [`Event::Certified`] over it.
     Prove(Slot),
     /// Somebody wants to read these retrieved slots, which the whole log no longer has whole. As many
@@ -143,12 +147,17 @@ pub enum Task {
     Judge(Vec<Gathered>),
     /// Add these to the end of the whole log, durably. There is one of these at a time.
     Append(Vec<Entry>),
-    /// These were rebuilt for slots already in the whole log. Write those that are damaged there.
+    /// These were rebuilt for slots already in the whole log. Write those that are damaged there. A
+    /// shard writes them all, and answers with [`Outcome::Kept`].
     Repair(Vec<Entry>),
     /// Give the stores the [share](Fetched::into_share) that comes of each.
     KeepShares(Vec<Fetched>),
     /// Store these blocks, durably.
     Backfill(Vec<Arc<FullBlock>>),
+    /// At a shard, find which of these slots are stored, and say so with their leaves or without.
+    Survey(Range<Slot>, bool),
+    /// At a coordinator, find of which of these slots the whole log has only the leaf.
+    FindBare(Vec<Slot>),
 }
 
 /// The result of a [`Task`].
@@ -168,6 +177,12 @@ pub enum Outcome {
     KeptShares(Vec<Slot>),
     /// Whether the blocks are stored.
     Backfilled(bool),
+    /// A shard has tried to store these slots, and those with these leaves are durable.
+    Kept(Vec<Slot>, Vec<Leaf>),
+    /// Of these slots, a shard has those with these leaves, which are to be reported or not.
+    Surveyed(Range<Slot>, Vec<Leaf>, bool),
+    /// The batches of those slots, and whether all could be looked up.
+    FoundBare(Vec<Ordered>, bool),
 }
 
 /// News for readers and for the stores.
@@ -183,6 +198,10 @@ pub enum Event {
     Proved(CheckpointProof),
     /// The peers have shown these bounds of the legacy slots, which are to replace [`Storage::legacy`].
     Legacy(Legacy),
+    /// A shard's coordinator has come this far.
+    Coordinator(Progress),
+    /// At a coordinator, so many retrieved slots may be held by no shard, as far as it has looked.
+    Unheld(u64),
 }
 
 /// A checkpoint with f + 1 verified acks, or with q for a release.
@@ -244,6 +263,11 @@ pub trait Storage {
     /// has the slots from there on (rule S10).
     fn download_end(&self) -> Slot {
         Slot(u64::MAX)
+    }
+
+    /// How a shard's store is doing. Its `epoch` is for retrieval to fill in.
+    fn standing(&self) -> Standing {
+        Standing::default()
     }
 
     /// The root of the tree over the first `slots` slots.

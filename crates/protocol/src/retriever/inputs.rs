@@ -9,6 +9,7 @@ use crate::policy::retrieval::Reply;
 use crate::retrieval::{
     Certified, Failed, Failure, Input, LegacyBounds, Outcome, Received, Ticket,
 };
+use crate::wire::dealing::Report;
 use crate::wire::retrieval::Message;
 
 /// How many recalls of each kind one poll takes. Readers repeat theirs.
@@ -32,6 +33,9 @@ impl Retriever {
                     legacy.handle_connected(seat);
                 }
                 self.step.send(peer, Message::Progress);
+                if let (Some(dealer), Peer::Mirror(shard)) = (&mut self.dealer, peer) {
+                    dealer.handle_connected(shard);
+                }
                 if let Peer::Validator(seat) = peer {
                     self.checkpoints.handle_connected(seat, &mut self.step);
                 }
@@ -51,7 +55,9 @@ impl Retriever {
             Input::Epoch(epoch) => {
                 if *epoch.verifier.sizes() != self.sizes {
                     self.resize(now, epoch.verifier.clone());
+                    self.take_up_shards(now);
                 }
+                self.epoch = epoch.number();
                 self.checkpoints.set_verifier(epoch.verifier);
                 self.proofs.uncover();
                 if let Some((duties, signer)) = self.duties.as_mut().zip(epoch.signer) {
@@ -66,6 +72,10 @@ impl Retriever {
                     self.buffer.forget_words_of(seat);
                     self.backfill.forget_words_of(seat);
                 }
+            }
+            Input::Shards(shards) => {
+                self.shards = shards;
+                self.take_up_shards(now);
             }
             Input::FromLeaver(seat, shares) => {
                 let slots = Vec::from_iter(shares.iter().map(|(slot, _)| *slot));
@@ -123,13 +133,27 @@ impl Retriever {
             }
             Message::Progress => {}
             Message::WantNotices => {
-                if let (Some(duties), Peer::Mirror(mirror)) = (&mut self.duties, from) {
+                if let (Some(duties), Peer::Mirror(mirror)) = (&mut self.duties, from)
+                    && !self.shards.contains_key(&mirror)
+                {
                     duties.notices.subscribe(now, mirror);
                 }
             }
             Message::Notice(names) => {
-                if let (Peer::Mirror(_), Peer::Validator(seat)) = (self.me, from) {
-                    self.policy.handle_notice(now, seat, &names);
+                match (from.seat().filter(|_| self.takes_notices()), &mut self.dealer) {
+                    (Some(seat), Some(dealer)) => dealer.handle_notice(now, seat, &names),
+                    (Some(seat), None) => self.policy.handle_notice(now, seat, &names),
+                    (None, _) => {}
+                }
+            }
+            Message::Deals(deals) if Some(from) == self.coordinator() => {
+                deals.into_iter().for_each(|deal| self.handle_deal(now, deal));
+                self.act();
+            }
+            Message::Deals(_) => {}
+            Message::Reports(reports) => {
+                if let Peer::Mirror(shard) = from {
+                    self.handle_reports(now, shard, reports);
                 }
             }
             Message::Released(checkpoint, acks) => {
@@ -184,6 +208,18 @@ impl Retriever {
             Outcome::Repaired(slots) => {
                 self.buffer.repaired(ticket, &slots);
                 self.is_repair_due = true;
+            }
+            Outcome::Kept(slots, leaves) => {
+                self.buffer.repaired(ticket, &slots);
+                self.reports.extend(leaves.into_iter().map(Report::Kept));
+            }
+            Outcome::Surveyed(slots, leaves, with_leaves) => {
+                let held = leaves.iter().map(|it| it.slot).collect();
+                self.reports.extend(leaves.into_iter().filter(|_| with_leaves).map(Report::Kept));
+                self.reports.push(Report::Holds(slots, held));
+            }
+            Outcome::FoundBare(batches, is_complete) => {
+                self.dealer.iter_mut().for_each(|it| it.want_again(now, &batches, is_complete));
             }
             Outcome::KeptShares(slots) => {
                 self.duties.iter_mut().for_each(|it| it.restoring.kept(&slots))

@@ -11,6 +11,7 @@
 //! [`Task`]: crate::retrieval::Task
 //! [`Input::Done`]: crate::retrieval::Input::Done
 
+mod dealing;
 mod inputs;
 mod poll;
 mod prefetching;

@@ -7,6 +7,7 @@ use tidelog_core::{Peer, Slot};
 
 use super::state::{Duties, Retriever};
 use crate::policy::parameters::retrieval::schedule::INSPECTION;
+use crate::policy::retrieval::Dealer;
 use crate::retrieval::{Check, Event, Step, Storage, Transfer};
 use crate::timer::Timer;
 use crate::wire::retrieval::{Envelope, Message, Question, RequestId};
@@ -30,13 +31,15 @@ impl Retriever {
         self.poll_downloads(storage, timer);
         self.poll_checkpoints(storage, timer);
         self.duties.iter_mut().for_each(|it| it.notices.poll(timer, &mut self.step));
+        self.poll_reports(storage, timer);
         self.serving.poll(self.backlog.ordered(), timer, &mut self.step);
         self.policy.set_timer(timer);
         self.requests.poll(&mut self.step);
 
         // A mirror's archive has its batches whole too.
         let first = if self.me.is_mirror() { storage.first_slot() } else { storage.first_whole() };
-        let (whole, legacy) = (first..self.buffer.retrieved(), storage.legacy());
+        let end = if self.dealer.is_some() { first } else { self.buffer.retrieved() };
+        let (whole, legacy) = (first..end, storage.legacy());
         let address = |it: &mut Envelope| (it.whole, it.legacy) = (whole.clone(), legacy);
         for (to, envelope) in &mut self.step.sends {
             debug_assert_ne!(*to, self.me, "messages to itself never leave a validator");
@@ -56,6 +59,7 @@ impl Retriever {
         if durable < self.buffer.retrieved() {
             self.policy.cancel_all(now);
             self.buffer.start_afresh(durable);
+            self.dealer.iter_mut().for_each(Dealer::forget_slots);
         }
     }
 
@@ -65,6 +69,7 @@ impl Retriever {
         if first_whole > self.buffer.retrieved() && !self.buffer.is_appending() {
             self.policy.cancel_all(now);
             self.buffer.start_afresh(first_whole);
+            self.dealer.iter_mut().for_each(Dealer::forget_slots);
             self.backlog.forget_before(first_whole);
         }
     }
@@ -126,6 +131,10 @@ impl Retriever {
             self.inspect_at = now + INSPECTION;
             self.announce_progress(storage);
             self.renew_notices(now);
+            let retrieved = storage.first_slot()..self.buffer.retrieved();
+            self.step
+                .events
+                .extend(self.dealer.as_ref().map(|it| Event::Unheld(it.unheld(retrieved))));
             self.prefetched.expire(now);
             self.backfill.look();
             (self.is_repair_due, self.repair_from) = (true, Slot(0));
@@ -226,9 +235,13 @@ impl Retriever {
     fn poll_downloads(&mut self, storage: &dyn Storage, timer: &mut Timer) {
         let ordered = self.backlog.ordered().min(storage.download_end());
         let batches = self.buffer.admit(ordered, self.policy.bytes_to_admit(), storage);
-        self.policy.want(timer.now, &batches);
-        if self.me.is_mirror() {
-            self.use_prefetched(timer.now, &batches);
+        if self.dealer.is_some() {
+            self.poll_dealer(&batches, storage, timer);
+        } else {
+            self.policy.want(timer.now, &batches);
+            if self.me.is_mirror() {
+                self.use_prefetched(timer.now, &batches);
+            }
         }
         self.policy.fetch_batches(self.buffer.retrieved(), timer);
         self.act();

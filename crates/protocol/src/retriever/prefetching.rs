@@ -7,13 +7,14 @@ use tidelog_core::{Chunk, Header, Slot, ValidatorId};
 use super::state::Retriever;
 use crate::policy::parameters::retrieval::prefetch::LAG;
 use crate::retrieval::Check;
+use crate::wire::dealing::Report;
 use crate::wire::retrieval::{Answer, BatchName, Holding, Message};
 
 impl Retriever {
     /// A mirror that is far behind lets its leases end, since the chunks would expire before their turn.
     pub(super) fn renew_notices(&mut self, now: Duration) {
         let waiting_since = self.backlog.waiting_since(self.buffer.retrieved());
-        if self.me.is_mirror() && waiting_since.is_none_or(|since| now < since + LAG) {
+        if self.takes_notices() && waiting_since.is_none_or(|since| now < since + LAG) {
             self.thresholds.validators().for_each(|it| self.step.send(it, Message::WantNotices));
         }
     }
@@ -36,6 +37,8 @@ impl Retriever {
                 (Holding::Chunk(chunk), Some(None)) => {
                     if self.prefetched.keep(now, *name, from, chunk) {
                         self.policy.handle_prefetched(name);
+                        let is_fetched = self.policy.wants_prefetched(name).is_none();
+                        self.reports.extend(is_fetched.then_some(Report::Fetched(*name)));
                     }
                 }
                 (Holding::Chunk(_), None) => {}

@@ -1,5 +1,6 @@
 //! The parts of a retriever, and what passes between its rules and its policy at any time.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,12 +8,13 @@ use std::time::Duration;
 use tidelog_core::{NodeId, Peer, Quota, Signer, Sizes, Slot, Thresholds, Verifier};
 
 use crate::policy::parameters::retrieval::{prefetch, schedule, search};
-use crate::policy::retrieval::{Action, RetrievalPolicy};
+use crate::policy::retrieval::{Action, Dealer, RetrievalPolicy};
 use crate::retrieval::{
     Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals,
     LegacyBounds, Notices, Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
 };
 use crate::wire::Channel;
+use crate::wire::dealing::Report;
 use crate::wire::retrieval::{Legacy, Message};
 
 /// What a validator does, and a mirror does not.
@@ -39,6 +41,15 @@ pub struct Retriever {
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
     pub(super) duties: Option<Duties>,
+    /// The epoch that it is in.
+    pub(super) epoch: u64,
+    /// Every shard of the cluster, with its coordinator.
+    pub(super) shards: Arc<BTreeMap<NodeId, NodeId>>,
+    /// Only at a mirror that has shards.
+    pub(super) dealer: Option<Dealer>,
+    /// At a shard: what to tell its coordinator in the next poll, and when to say how it is doing.
+    pub(super) reports: Vec<Report>,
+    pub(super) report_at: Duration,
     /// The slots that readers want, until the next poll.
     pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
@@ -104,6 +115,11 @@ impl Retriever {
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
             duties,
+            epoch: 0,
+            shards: Arc::default(),
+            dealer: None,
+            reports: Vec::new(),
+            report_at: Duration::ZERO,
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             is_repair_due: false,
@@ -127,6 +143,7 @@ impl Retriever {
         (self.backlog, self.proofs, self.step) = (old.backlog, old.proofs, old.step);
         self.serving.take_over(old.serving);
         self.buffer.take_over(old.buffer);
+        self.shards = old.shards;
         if let Some((duties, me)) = self.duties.as_mut().zip(self.me.seat()) {
             duties.restoring = Restoring::new(me, self.sizes.clone());
             duties.legacy.thresholds = self.thresholds;
@@ -141,6 +158,17 @@ impl Retriever {
     /// Those of its cluster.
     pub fn thresholds(&self) -> Thresholds {
         self.thresholds
+    }
+
+    /// `None` unless this is a shard.
+    pub(super) fn coordinator(&self) -> Option<Peer> {
+        let Peer::Mirror(me) = self.me else { return None };
+        self.shards.get(&me).copied().map(Peer::Mirror)
+    }
+
+    /// A mirror does, and passes on to a shard only what that needs.
+    pub(super) fn takes_notices(&self) -> bool {
+        self.me.is_mirror() && self.coordinator().is_none()
     }
 
     /// Does what the policy has decided.

@@ -3,7 +3,9 @@
 //! Nothing here is believed until the rules have checked it.
 
 mod agreement;
+mod batch_name;
 mod cut;
+pub mod dealing;
 mod dispersal;
 mod fits;
 mod handover;

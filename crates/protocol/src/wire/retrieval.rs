@@ -10,6 +10,9 @@ use tidelog_core::{
     Signature, Slot, Thresholds, ValidatorId, chunk_size, codec,
 };
 
+pub use super::batch_name::BatchName;
+use super::dealing::{Deal, MESSAGE_ITEMS, Report};
+
 /// The most that one request may ask for, unless a single chunk or block is larger.
 pub const ANSWER_BYTES: usize = 512 << 10;
 /// The most slots that one request may name.
@@ -94,23 +97,13 @@ pub enum Message {
     WantNotices,
     /// The sender has just stored its chunks of these batches (rule U4).
     Notice(#[serde(deserialize_with = "codec::at_most::<NAMES, _, _>")] Vec<BatchName>),
-}
-
-/// Names a batch that may have no slot yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct BatchName {
-    /// The digest of its header.
-    pub header: Digest,
-    /// Its length in bytes.
-    pub length: u32,
+    /// From a coordinator to one of its shards (rule U8).
+    Deals(#[serde(deserialize_with = "codec::at_most::<MESSAGE_ITEMS, _, _>")] Vec<Deal>),
+    /// From a shard to its coordinator.
+    Reports(#[serde(deserialize_with = "codec::at_most::<MESSAGE_ITEMS, _, _>")] Vec<Report>),
 }
 
 impl BatchName {
-    /// That of the batch with this header.
-    pub fn of(header: &Header) -> Self {
-        Self { header: header.digest(), length: header.length }
-    }
-
     /// An upper bound on the encoded size of a [`Holding::Chunk`] of this batch.
     pub fn weight(&self, thresholds: Thresholds) -> usize {
         HOLDING_BYTES + chunk_size(thresholds, self.length) + path_bytes(thresholds)

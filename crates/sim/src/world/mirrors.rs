@@ -328,6 +328,7 @@ impl World {
                 self.audit.chains.note("mirror-proves-leaf");
             }
             retrieval::Event::Certified(_) => {}
+            retrieval::Event::Coordinator(_) | retrieval::Event::Unheld(_) => {}
             retrieval::Event::Legacy(_) => panic!("mirror {id} takes part in releases"),
         }
     }

@@ -141,6 +141,7 @@ impl World {
                 );
                 self.audit.on_leaf(proof.leaf);
             }
+            Event::Coordinator(_) | Event::Unheld(_) => unreachable!("a validator has no shards"),
             Event::Legacy(legacy) => self.check_release(host, legacy.released),
         }
     }

@@ -26,7 +26,9 @@ impl Stall {
             Task::Append(_) | Task::Repair(_) | Task::KeepShares(_) | Task::Backfill(_) => {
                 self.writing
             }
-            Task::Serve(..) | Task::LookUp(_) => self.reading,
+            Task::Serve(..) | Task::LookUp(_) | Task::Survey(..) | Task::FindBare(_) => {
+                self.reading
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ pub struct LogEntry {
     pub recoding: Option<Box<Recoding>>,
     /// The header that was ordered there.
     pub header: Header,
-    /// The batch, or nothing if it is invalid.
+    /// The batch, or nothing if it is invalid or the entry is [bare](Self::is_bare).
     pub bytes: Bytes,
     /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
     /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
@@ -28,8 +28,16 @@ pub struct LogEntry {
 }
 
 impl LogEntry {
+    /// Whether it has only the leaf of a valid batch, whose bytes are with a shard (rule U8).
+    pub(crate) fn is_bare(&self) -> bool {
+        self.bytes.is_empty() && self.header.length > 0 && self.leaf.contents.is_some()
+    }
+
     /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
     pub(crate) fn is_sound(&self, me: Peer, sizes: &Sizes) -> bool {
+        if self.is_bare() {
+            return me.is_mirror();
+        }
         let Self { leaf, recoding, header, bytes, chunks, .. } = self.clone();
         let code = sizes.at(leaf.slot);
         let root = recoding.as_ref().map_or(header.root, |recoding| recoding.root);
@@ -69,7 +77,7 @@ pub enum Held {
     /// Everything.
     Whole(LogEntry),
     /// The leaf. The batch must be rebuilt from peers, since the archive has only this validator's
-    /// chunk of it or does not answer.
+    /// chunk of it or does not answer. At a coordinator, a shard has it.
     Thinned(Leaf),
     /// Nothing that can be trusted, until [`repair`](crate::WholeLog::repair) is given the entry.
     Damaged,

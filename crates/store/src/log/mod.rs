@@ -21,7 +21,7 @@ mod vouched;
 
 use std::{
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
 use parking_lot::Mutex;
@@ -91,6 +91,8 @@ pub struct WholeLog {
     adoption: Mutex<Adoption>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,
+    /// Whether it is known that no shard keeps the batches of its bare entries.
+    lacks_shards: AtomicBool,
 }
 
 impl WholeLog {
@@ -111,6 +113,7 @@ impl WholeLog {
             thinning: Mutex::default(),
             adoption: Mutex::default(),
             archive_end: OnceLock::new(),
+            lacks_shards: AtomicBool::default(),
         }
     }
 

@@ -1,9 +1,14 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use tidelog_core::{Chunk, Digest, Header, Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
 use crate::{Result, archive::name::Section, format::Draft};
+
+/// No frame of a leaf and a header alone is larger.
+const BARE_FRAME_BYTES: u64 = 2048;
 
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
@@ -36,7 +41,7 @@ impl WholeLog {
         {
             let entry = location.read::<LogEntry>(&self.files, FOLDER)?;
             if let Some(entry) = entry.filter(|entry| entry.leaf.slot == slot) {
-                return Ok(Held::Whole(entry));
+                return Ok(self.held(entry));
             }
             // It is not damaged if another thread has thinned its segment meanwhile.
             if self.is_local(&location) {
@@ -56,9 +61,30 @@ impl WholeLog {
             self.tree.mend_over(slot, self.len()).ok();
         }
         Ok(match archived {
-            Archived::Whole(entry) => Held::Whole(entry),
+            Archived::Whole(entry) => self.held(entry),
             thinned => Held::Thinned(thinned.leaf()),
         })
+    }
+
+    /// A mirror that has no shards any more must get the batch of a bare entry again.
+    fn held(&self, entry: LogEntry) -> Held {
+        match entry.is_bare() {
+            false => Held::Whole(entry),
+            true if self.lacks_shards.load(Relaxed) => self.damaged(entry.leaf.slot),
+            true => Held::Thinned(entry.leaf),
+        }
+    }
+
+    /// Says whether the mirror has shards, which keep the batches of its bare entries (rule U8).
+    pub fn set_has_shards(&self, has_shards: bool) {
+        self.lacks_shards.store(!has_shards, Relaxed);
+    }
+
+    /// Whether it has only the leaf of `slot`. It reads no large batch to tell.
+    pub fn has_only_leaf(&self, slot: Slot) -> Result<bool> {
+        let is_large = |row: Row| u64::from(row.location.size) > BARE_FRAME_BYTES;
+        Ok(!self.row(slot)?.is_some_and(is_large)
+            && matches!(self.read(slot)?, Some(Held::Thinned(_))))
     }
 
     /// The leaf of `slot`, if the log is that long and the leaf is not damaged.
@@ -129,7 +155,12 @@ impl WholeLog {
 
     /// Like [`Self::scrub`], for a slot that has moved to the archive.
     pub(crate) fn scrub_archived(&self, slot: Slot) -> Result<u64> {
-        Ok(self.archived(slot)?.as_ref().map_or(0, Draft::size_of))
+        let archived = self.archived(slot)?;
+        let bytes = archived.as_ref().map_or(0, Draft::size_of);
+        if let Some(Archived::Whole(entry)) = archived {
+            self.held(entry);
+        }
+        Ok(bytes)
     }
 
     /// This validator's chunk of the clean batch at `slot`, if the archive has it.

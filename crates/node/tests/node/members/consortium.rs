@@ -58,6 +58,7 @@ impl Consortium {
         let hello =
             Hello { versions: WIRE_VERSIONS, cluster: zero, quotas: zero, payers: zero, pin };
         let roster = Roster {
+            shards: [].into(),
             key: key.clone(),
             seats: Vec::new(),
             seatless: Vec::new(),
@@ -92,7 +93,8 @@ impl Consortium {
             limits: PerChannel::from_fn(|_| limits),
         };
         let (key, seats) = (self.newest_key(node), (0..4).map(peer).collect());
-        let roster = Roster { key, seats, seatless: Vec::new(), shut_out: [].into() };
+        let roster =
+            Roster { key, seats, seatless: Vec::new(), shut_out: [].into(), shards: [].into() };
         let config = MeshConfig { me: NodeId(node as u16), hello, roster, queued_bytes: 1 << 26 };
         Mesh::start(config, listener).unwrap()
     }

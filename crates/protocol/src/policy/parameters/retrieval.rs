@@ -105,6 +105,43 @@ pub mod prefetch {
     pub const LAG: Duration = Duration::from_secs(8);
 }
 
+/// Dealing a mirror's batches to its shards.
+pub mod dealing {
+    use std::time::Duration;
+
+    /// The time between two rounds of deals.
+    pub const ROUND: Duration = Duration::from_millis(20);
+    /// How often a coordinator and a shard tell each other how they are doing.
+    pub const HEARTBEAT: Duration = Duration::from_millis(100);
+    /// A batch that takes this much longer than usual also goes to another shard. So do all batches
+    /// of a shard that has been silent for this long.
+    pub const LATE: Duration = Duration::from_millis(300);
+    /// That wait doubles with each repetition, at most so often.
+    pub const DOUBLINGS: u32 = 5;
+    /// The wait for a batch that is fetched again, which no payee waits for.
+    pub const REPAIR_LATE: Duration = Duration::from_secs(3);
+    /// Each batch earns this part of a second deal, and so many can be saved up. Without a limit,
+    /// shards that are all slow would all get twice the work.
+    pub const CREDIT: (f64, f64) = (0.25, 256.0);
+    /// The weight of the newest batch in what is usual.
+    pub const USUAL_WEIGHT: f64 = 1.0 / 16.0;
+    /// In seconds a second: how fast the least time for a fetch is forgotten. Repairs wait while new
+    /// batches take longer than that, or they would fill every link that had room to spare.
+    pub const UNQUEUED_DRIFT: f64 = 0.002;
+    /// In seconds: how long a shard's rate is remembered, and for how much of that `FIRST_RATE` counts.
+    pub const MEMORY: (f64, f64) = (1.0, 0.05);
+    /// In bytes a second: what is expected of a shard that has been idle.
+    pub const FIRST_RATE: f64 = 4e6;
+    /// In seconds of its rate: how much a shard may owe, and how much of that may be repairs.
+    pub const AHEAD: (f64, f64) = (1.5, 0.2);
+    /// In bytes: the least and the most that it may owe, whatever its rate.
+    pub const AHEAD_BYTES: (f64, f64) = (8e6, 128e6);
+    /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.
+    pub const GONE: Duration = Duration::from_secs(10);
+    /// How long the shards get to list their slots while new ones wait for that.
+    pub const RECOUNT: Duration = Duration::from_secs(1);
+}
+
 /// Asking helpers for lost shares.
 pub mod helpers {
     /// The batches of one request have about this many bytes at most, since the helper codes them all

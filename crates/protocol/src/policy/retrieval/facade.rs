@@ -236,6 +236,11 @@ impl RetrievalPolicy {
         self.prefetch.wants(name)
     }
 
+    /// No more chunks of this batch are wanted after all.
+    pub fn forget_prefetched(&mut self, name: &BatchName) {
+        self.prefetch.forget(name);
+    }
+
     /// One more of its chunks has come.
     pub fn handle_prefetched(&mut self, name: &BatchName) {
         self.prefetch.handle_chunk(name);

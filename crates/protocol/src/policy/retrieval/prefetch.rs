@@ -8,32 +8,18 @@
 //! several round trips, and a mirror that had fallen behind would never catch up that way. If too few holders are
 //! left to ask, or its notices have expired, the batch is searched for like any other.
 
-use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
 use tidelog_core::{Slot, Thresholds, ValidatorId, ValidatorSet};
 
+use super::noticed::Noticed;
 use super::round::{Delay, Round};
 use super::sources::{Forecast, Sources};
 use crate::policy::parameters::retrieval::prefetch::*;
 use crate::timer::Timer;
-use crate::wire::retrieval::{BatchName, PREFETCH_BYTES, PREFETCH_TIME, Question};
-
-/// Of how many of the known batches one validator may have been the first to tell.
-const FIRST_NOTICES: usize = 4096;
-
-/// Who was the first to tell of a batch: a validator, or else its block.
-type Teller = Option<ValidatorId>;
-
-#[derive(Default)]
-struct Known {
-    holders: ValidatorSet,
-    /// Whether it has been fetched or ordered, so that further notices begin nothing.
-    is_taken: bool,
-    /// What it counts for against [`PREFETCH_BYTES`], from its first request until it is ordered.
-    reserved: usize,
-}
+use crate::wire::retrieval::{BatchName, PREFETCH_BYTES, Question};
 
 struct Fetch {
     since: Duration,
@@ -55,10 +41,8 @@ impl Fetch {
 
 pub(super) struct Prefetch {
     thresholds: Thresholds,
-    known: BTreeMap<BatchName, Known>,
-    /// The same batches by when they were first told of, and by whom.
-    arrivals: VecDeque<(Duration, Teller, BatchName)>,
-    first_notices: BTreeMap<Teller, usize>,
+    noticed: Noticed,
+    /// What the batches that have no slot yet count for against [`PREFETCH_BYTES`].
     reserved: usize,
     /// The batches that lack chunks.
     fetches: BTreeMap<BatchName, Fetch>,
@@ -70,42 +54,23 @@ pub(super) struct Prefetch {
 
 impl Prefetch {
     pub fn new(thresholds: Thresholds) -> Self {
-        let (known, arrivals, first_notices, reserved, fetches, next_round) = Default::default();
+        let (noticed, reserved, fetches, next_round) = Default::default();
         let delays = vec![Delay::default(); thresholds.n];
-        Self {
-            thresholds,
-            known,
-            arrivals,
-            first_notices,
-            reserved,
-            fetches,
-            delays,
-            next_round,
-            spares: 1.0,
-        }
+        Self { thresholds, noticed, reserved, fetches, delays, next_round, spares: 1.0 }
     }
 
-    /// `from` says that it has its chunk of this batch. Of k who say so one is honest, so liars alone begin nothing.
+    /// `from` says that it has its chunk of this batch.
     pub fn handle_notice(&mut self, now: Duration, from: ValidatorId, name: BatchName) {
-        let k = self.thresholds.k;
-        let Some(known) = self.learn_of(now, name, Some(from)) else { return };
-        known.holders.insert(from);
-        if !known.is_taken && known.holders.len() >= k {
-            known.is_taken = true;
+        if self.noticed.add(now, from, name, self.thresholds.k) {
             let (asked, awaited) = Default::default();
             self.fetches.insert(name, Fetch { since: now, asked, awaited, got: 0, ordered: None });
         }
     }
 
-    /// `None` if the batch is new, and the `teller` has been the first too often.
-    fn learn_of(&mut self, now: Duration, name: BatchName, teller: Teller) -> Option<&mut Known> {
-        if let Entry::Vacant(entry) = self.known.entry(name) {
-            let count = Some(self.first_notices.entry(teller).or_default());
-            *count.filter(|it| **it < FIRST_NOTICES)? += 1;
-            self.arrivals.push_back((now, teller, name));
-            entry.insert(Known::default());
-        }
-        self.known.get_mut(&name)
+    /// Ends the fetch of a batch. New notices may begin it again.
+    pub fn forget(&mut self, name: &BatchName) {
+        self.fetches.remove(name);
+        self.reserved -= self.noticed.known.get_mut(name).map_or(0, |it| take(it).reserved);
     }
 
     /// How many chunks of a batch are to be here or on their way.
@@ -125,11 +90,7 @@ impl Prefetch {
 
     /// The batch has this `slot`. Says whether more of its chunks are being fetched.
     pub fn handle_ordered(&mut self, now: Duration, name: &BatchName, slot: Slot) -> bool {
-        // Notices can come after the block, and must not have the batch fetched again.
-        if let Some(known) = self.learn_of(now, *name, None) {
-            known.is_taken = true;
-            self.reserved -= std::mem::take(&mut known.reserved);
-        }
+        self.reserved -= self.noticed.take(now, *name).map_or(0, |it| take(&mut it.reserved));
         self.fetches.get_mut(name).map(|it| it.ordered = Some((slot, now))).is_some()
     }
 
@@ -213,11 +174,8 @@ impl Prefetch {
     /// Forgets old notices, and returns the slots whose fetches end with them.
     fn expire(&mut self, now: Duration) -> Vec<Slot> {
         let mut slots = Vec::new();
-        while let Some((_, first, name)) =
-            self.arrivals.pop_front_if(|it| now >= it.0 + PREFETCH_TIME)
-        {
-            self.first_notices.entry(first).and_modify(|count| *count -= 1);
-            self.reserved -= self.known.remove(&name).map_or(0, |it| it.reserved);
+        while let Some((name, known)) = self.noticed.pop_expired(now) {
+            self.reserved -= known.reserved;
             slots.extend(self.fetches.remove(&name).and_then(|it| Some(it.ordered?.0)));
         }
         slots
@@ -247,7 +205,7 @@ impl Prefetch {
     ) -> Option<Slot> {
         let (fetch, k) = (&self.fetches[name], self.thresholds.k);
         let ((slot, _), expected) = (fetch.ordered?, fetch.expected(now, round));
-        let unasked = self.known[name].holders.len() - fetch.asked.len();
+        let unasked = self.noticed.known[name].holders.len() - fetch.asked.len();
         let is_hopeless = expected + unasked < k || fetch.got >= k.max(expected);
         is_hopeless.then(|| self.fetches.remove(name)).map(|_| slot)
     }
@@ -261,7 +219,7 @@ impl Prefetch {
         sources: &mut Sources,
     ) -> Option<usize> {
         let (wanted, weight) = (self.wanted(), name.weight(self.thresholds));
-        let (known, fetch) = (self.known.get_mut(&name)?, self.fetches.get_mut(&name)?);
+        let (known, fetch) = (self.noticed.known.get_mut(&name)?, self.fetches.get_mut(&name)?);
         if known.reserved == 0 && fetch.ordered.is_none() {
             self.reserved =
                 Some(self.reserved + wanted * weight).filter(|it| *it <= PREFETCH_BYTES)?;

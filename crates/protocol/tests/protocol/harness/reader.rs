@@ -203,7 +203,12 @@ impl Reader {
                 self.log.entries.extend(entries.into_iter().filter(|_| !self.appends_fail));
                 Outcome::Appended(Slot(self.log.entries.len() as u64))
             }
-            Task::Serve(..) | Task::Repair(_) | Task::KeepShares(_) | Task::Backfill(_) => {
+            Task::Survey(..)
+            | Task::FindBare(_)
+            | Task::Serve(..)
+            | Task::Repair(_)
+            | Task::KeepShares(_)
+            | Task::Backfill(_) => {
                 panic!("unexpected {task:?}")
             }
         }

@@ -1,0 +1,220 @@
+//! Joining the pages of a mirror that has shards (rule U8).
+//!
+//! The coordinator sends a page without the proofs of the topic, but with the root that each must lead
+//! to. All its shards are asked for them, and each sends those that it has. A proof that is late
+//! comes by an ordinary read, from another mirror or from the coordinator itself.
+//!
+//! Only a proof that leads to its root is taken. So no shard and no other mirror can spoil a page, and
+//! the joined page is verified as if its coordinator had sent all of it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, SelectAll, StreamExt};
+use parking_lot::Mutex;
+use prost::Message;
+use tidelog_api::{self as api, ReadRequest, TopicProofsRequest};
+use tidelog_core::{NodeId, TopicProof};
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::{Status, Streaming};
+
+use crate::connection::Connection;
+use crate::meter::Arrived;
+use crate::validators::Validators;
+
+/// Proofs that take this much longer than usual are asked for elsewhere too, and again after twice that.
+const LATE: Duration = Duration::from_millis(300);
+/// A shard that has failed is not asked for this long.
+const REST: Duration = Duration::from_secs(3);
+/// How many pages are joined at once, and about how many bytes those may have.
+const WINDOW: (usize, usize) = (16, 8 << 20);
+/// With more runs of late slots than this, one read takes them all with what lies between.
+const MOST_RUNS: usize = 8;
+
+/// Proofs as they come, each with its slot.
+type Proofs = BoxStream<'static, Vec<(u64, api::TopicProof)>>;
+
+pub(crate) struct Joiner {
+    validators: Validators,
+    source: NodeId,
+    topic: Bytes,
+    /// Each with the time until which it rests.
+    shards: Vec<(Connection, Mutex<Instant>)>,
+    /// What comes from the shards counts as the coordinator's, by which a read compares its sources.
+    arrived: Arrived,
+    /// How long a page usually takes to join, and the size of the last.
+    usual: Mutex<(Duration, usize)>,
+}
+
+impl Joiner {
+    pub fn new(
+        validators: Validators,
+        source: NodeId,
+        topic: Bytes,
+        arrived: Arrived,
+    ) -> Arc<Self> {
+        let shards = validators.epochs.members().shards_of(source);
+        let shards = shards.into_iter().map(|it| (it, Mutex::new(Instant::now()))).collect();
+        Arc::new(Self {
+            validators,
+            source,
+            topic,
+            shards,
+            arrived,
+            usual: Mutex::new((LATE, WINDOW.1)),
+        })
+    }
+
+    /// The unjoined `pages` that begin at slot `from`, each made whole. Tasks work ahead of the caller.
+    pub fn join_all(
+        self: Arc<Self>,
+        mut from: u64,
+        mut pages: Streaming<api::Page>,
+    ) -> BoxStream<'static, Result<api::Page, Status>> {
+        let ((begun, joined), room) = (mpsc::channel(WINDOW.0), Arc::new(Semaphore::new(WINDOW.1)));
+        let work_ahead = tokio::spawn(async move {
+            while let Some(mut page) = pages.next().await {
+                let count = page.as_mut().map_or(0, |it| slots(it).count() as u64);
+                let bytes = self.usual.lock().1.min(WINDOW.1) as u32;
+                let (room, joiner) = (room.clone().acquire_many_owned(bytes).await, self.clone());
+                let join = tokio::spawn(async move { joiner.join(from, page?).await });
+                _ = begun.send((AbortOnDropHandle::new(join), room)).await;
+                from = from.saturating_add(count);
+            }
+        });
+        let state = (joined, AbortOnDropHandle::new(work_ahead));
+        let next = stream::unfold(state, |(mut joined, task)| async move {
+            let (join, _room) = joined.recv().await?;
+            let page = join.await.unwrap_or_else(|why| Err(Status::unavailable(why.to_string())));
+            Some((page, (joined, task)))
+        });
+        next.boxed()
+    }
+
+    async fn join(self: Arc<Self>, first: u64, mut page: api::Page) -> Result<api::Page, Status> {
+        let numbered = (first..=u64::MAX).zip(slots(&mut page));
+        let mut missing = BTreeMap::from_iter(numbered.filter(|(_, it)| it.awaited.is_some()));
+        let (began, wanted) = (Instant::now(), Vec::from_iter(missing.keys().copied()));
+        if wanted.is_empty() {
+            return Ok(page);
+        }
+        let rested = (0..self.shards.len()).filter(|it| *self.shards[*it].1.lock() <= began);
+        let mut coming =
+            SelectAll::from_iter(rested.map(|it| self.clone().ask_shard(it, wanted.clone())));
+        let (mut wait, mut mirrors) = (self.usual.lock().0 + LATE, None);
+        let mut late_at = began + wait;
+        while !missing.is_empty() {
+            let proofs = timeout_at(late_at, coming.next()).await;
+            if let Ok(Some(proofs)) = proofs {
+                for (slot, proof) in proofs {
+                    if missing.get(&slot).is_some_and(|it| self.leads_to(&proof, &it.awaited))
+                        && let Some(slot) = missing.remove(&slot)
+                    {
+                        (slot.topic, slot.awaited) = (Some(proof), None);
+                    }
+                }
+                continue;
+            }
+            let has_none = missing.len() == wanted.len() && coming.is_empty();
+            match mirrors.get_or_insert_with(|| self.mirrors(has_none).into_iter()).next() {
+                Some(mirror) => {
+                    let runs = runs(&wanted, |slot| missing.contains_key(slot));
+                    coming.extend(runs.into_iter().map(|run| self.ask_mirror(mirror, run)));
+                }
+                None if coming.is_empty() => {
+                    return Err(Status::unavailable(format!(
+                        "no shard or mirror gives slot {first} or a later one"
+                    )));
+                }
+                None => wait *= 2,
+            }
+            late_at = Instant::now() + wait;
+        }
+        let mut usual = self.usual.lock();
+        *usual = ((7 * usual.0 + began.elapsed()) / 8, page.encoded_len());
+        Ok(page)
+    }
+
+    fn leads_to(&self, proof: &api::TopicProof, root: &Option<Bytes>) -> bool {
+        let found =
+            TopicProof::try_from(proof.clone()).ok().and_then(|it| it.root(&self.topic).ok());
+        found.is_some_and(|it| root.as_deref() == Some(&it.0))
+    }
+
+    /// Whom to ask for late slots, in turn. The coordinator may be waiting for the same shard as this
+    /// reader, so another mirror comes first, unless the reader `is_cut_off` from all the shards.
+    fn mirrors(&self, is_cut_off: bool) -> Vec<NodeId> {
+        let mut mirrors = self.validators.epochs.members().read_at.clone();
+        mirrors.retain(|it| *it != self.source);
+        mirrors.sort_by_cached_key(|it| self.validators.ranking.delay(*it));
+        mirrors.insert(mirrors.len().min((!is_cut_off).into()), self.source);
+        mirrors
+    }
+
+    fn ask_shard(self: Arc<Self>, shard: usize, slots: Vec<u64>) -> Proofs {
+        let step = |(joiner, mut slots): (Arc<Self>, Vec<u64>), shard: usize| async move {
+            let (connection, rests_until) = &joiner.shards[shard];
+            let request = TopicProofsRequest { topic: joiner.topic.clone(), slots: slots.clone() };
+            let mut stub =
+                (!slots.is_empty()).then(|| connection.stub(joiner.arrived.clone(), None))?;
+            let answer = stub.get_topic_proofs(request).await;
+            let answer =
+                answer.inspect_err(|_| *rests_until.lock() = Instant::now() + REST).ok()?;
+            let api::TopicProofs { proofs, is_cut } = answer.into_inner();
+            // An answer that was cut has at least one of them, or a liar could go on for ever.
+            let goes_on = is_cut && slots.iter().any(|it| proofs.contains_key(it));
+            slots.retain(|it| goes_on && !proofs.contains_key(it));
+            Some((Vec::from_iter(proofs), (joiner, slots)))
+        };
+        stream::unfold((self, slots), move |state| step(state, shard)).boxed()
+    }
+
+    fn ask_mirror(
+        &self,
+        mirror: NodeId,
+        Range { start: mut next, end: until }: Range<u64>,
+    ) -> Proofs {
+        let (topic, proofs, attested) = (Some(self.topic.clone()), true, true);
+        let request =
+            ReadRequest { from: next, until, topic, proofs, attested, ..ReadRequest::default() };
+        // The pages that wait for these must not be ahead of them on one connection.
+        let mut stub =
+            self.validators.beside_pages().connection(mirror).stub(self.arrived.clone(), None);
+        let answer = stream::once(async move { stub.read(request).await.ok() });
+        let pages = answer.flat_map(|it| stream::iter(it).flat_map(tonic::Response::into_inner));
+        let proofs = pages.enumerate().scan((), move |(), (count, page)| {
+            // Only the first page may be empty.
+            let proofs = page.ok().filter(|_| next < until).map(|mut page| {
+                Vec::from_iter(
+                    (next..until)
+                        .zip(slots(&mut page).map(|it| it.topic.take().unwrap_or_default())),
+                )
+            });
+            next += proofs.as_ref().map_or(0, |it| it.len() as u64);
+            std::future::ready(proofs.filter(|it| count == 0 || !it.is_empty()))
+        });
+        proofs.boxed()
+    }
+}
+
+fn slots(page: &mut api::Page) -> impl Iterator<Item = &mut api::AttestedSlot> {
+    page.attested.iter_mut().flat_map(|it| &mut it.parts).flat_map(|it| &mut it.slots)
+}
+
+/// The ranges that cover those of the `wanted` slots that are missing.
+fn runs(wanted: &[u64], is_missing: impl Fn(&u64) -> bool) -> Vec<Range<u64>> {
+    let runs = wanted.split(|it| !is_missing(it));
+    let runs =
+        Vec::from_iter(runs.filter_map(|it| Some(*it.first()?..it.last()?.saturating_add(1))));
+    match &runs[..] {
+        [first, .., last] if runs.len() > MOST_RUNS => {
+            std::iter::once(first.start..last.end).collect()
+        }
+        _ => runs,
+    }
+}

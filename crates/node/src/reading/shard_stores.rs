@@ -1,0 +1,278 @@
+//! A shard's store, as its retrieval and its readers use it (rule U8).
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tidelog_api::{State, Status};
+use tidelog_core::{BlockNumber, Digest, Epoch, FullBlock, Peer, Slot, TopicIndex, TopicProof};
+use tidelog_protocol::retrieval::{Entry, Event, Outcome, Storage, Task};
+use tidelog_protocol::wire::dealing::{Progress, SURVEY_SLOTS, Standing};
+use tidelog_protocol::wire::retrieval::{Answer, Holding};
+use tidelog_store::{LogEntry, ShardStore};
+use tokio::sync::Semaphore;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::entries::{entry_of, log_entry};
+
+/// While a write takes longer than this, the coordinator prefers other shards.
+const SLOW_WRITE: Duration = Duration::from_millis(300);
+/// It also does so for this long after a write has failed. Only another batch shows if the disk works.
+const RETRY: Duration = Duration::from_secs(2);
+/// How many threads read the disk for readers, and how many may wait for the archive.
+const READING_THREADS: [usize; 2] = [4, 4];
+/// A coordinator says something ten times a second.
+const SILENCE: Duration = Duration::from_secs(6);
+
+/// What a shard has of one slot, as it was asked for.
+#[derive(Serialize, Deserialize)]
+pub enum Found {
+    Topic(TopicProof),
+    Whole(Box<LogEntry>),
+}
+
+impl Found {
+    fn bytes(&self) -> usize {
+        match self {
+            Self::Topic(proof) => proof.payments.iter().map(|it| 32 + it.transaction.len()).sum(),
+            Self::Whole(entry) => entry.bytes.len(),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Notes {
+    /// The first slot of each epoch but the first.
+    epoch_starts: Vec<Slot>,
+    /// When each write that is under way began, by its first slot.
+    writes: BTreeMap<Slot, Instant>,
+    /// Why the last write failed, if it did, and when.
+    failure: Option<(String, Instant)>,
+    /// The last that the coordinator has said, and when.
+    coordinator: Option<(Progress, Instant)>,
+    bytes_kept: u64,
+}
+
+/// Any thread may use it, and all but [`Self::find`] may block.
+pub struct ShardStores {
+    pub(super) store: ShardStore,
+    me: Peer,
+    /// Tells this process from earlier ones, whose disk may have been another.
+    process: u64,
+    notes: Mutex<Notes>,
+    turns: [Arc<Semaphore>; 2],
+}
+
+impl ShardStores {
+    pub(super) fn new(store: ShardStore, me: Peer) -> Self {
+        let turns = READING_THREADS.map(|threads| Arc::new(Semaphore::new(threads)));
+        Self { store, me, process: rand::random(), notes: Mutex::default(), turns }
+    }
+
+    pub(super) fn enter(&self, epoch: &Epoch) {
+        self.store.learn_sizes(epoch.verifier.sizes());
+        let starts = epoch.handovers.iter().map(|it| it.proof.block.end_slot());
+        self.notes.lock().epoch_starts = starts.collect();
+    }
+
+    pub(super) fn perform(&self, task: Task) -> Outcome {
+        match task {
+            Task::Judge(gathered) => {
+                Outcome::Judged(gathered.into_iter().map(|it| it.judge(self.me)).collect())
+            }
+            // It has a batch already only if its report was lost. Whatever it finds is judged again.
+            Task::LookUp(wanted) => {
+                let whole = |slot| {
+                    let stored = (!self.store.needs_archive(slot)).then(|| self.store.read(slot));
+                    let stored = stored?.ok()??;
+                    (stored.leaf.contents.is_some() && stored.recoding.is_none())
+                        .then_some(Holding::Whole(stored.bytes))
+                };
+                let look_up = |(slot, _)| (slot, whole(slot).unwrap_or(Holding::Missing));
+                Outcome::LookedUp(wanted.into_iter().map(look_up).collect())
+            }
+            Task::Repair(entries) => {
+                let kept = entries.iter().map(|it| it.leaf);
+                let kept = if self.keep(&entries) { kept.collect() } else { Vec::new() };
+                Outcome::Kept(entries.iter().map(Entry::slot).collect(), kept)
+            }
+            Task::Survey(slots, with_leaves) => {
+                // Saying that it has none would have all of them fetched again, so it says nothing.
+                match self.store.leaves(slots.clone(), SURVEY_SLOTS) {
+                    Ok(leaves) => Outcome::Surveyed(slots, leaves, with_leaves),
+                    Err(_) => Outcome::Surveyed(Range::default(), Vec::new(), false),
+                }
+            }
+            Task::Serve(peer, _) => Outcome::Served(peer, Answer::Nothing),
+            Task::Append(_) | Task::KeepShares(_) | Task::Backfill(_) | Task::FindBare(_) => {
+                unreachable!("a shard has no blocks, no shares and no prefix")
+            }
+        }
+    }
+
+    /// Says whether all `entries` are durable.
+    fn keep(&self, entries: &[Entry]) -> bool {
+        let Some(first) = entries.first().map(Entry::slot) else { return true };
+        if !self.store.has_room() {
+            return false;
+        }
+        let starts = {
+            let mut notes = self.notes.lock();
+            notes.writes.insert(first, Instant::now());
+            notes.epoch_starts.clone()
+        };
+        let epoch = |it: &LogEntry| starts.partition_point(|start| *start <= it.leaf.slot) as u64;
+        let stored = Vec::from_iter(entries.iter().map(log_entry));
+        let mut runs = stored.chunk_by(|one, next| epoch(one) == epoch(next));
+        let result = runs.try_for_each(|run| self.store.put(epoch(&run[0]), run));
+        let mut notes = self.notes.lock();
+        notes.writes.remove(&first);
+        match (&result, &notes.failure) {
+            (Err(error), None) => tracing::warn!("it cannot keep batches: {error}"),
+            (Ok(()), Some(_)) => tracing::info!("it keeps batches again"),
+            _ => {}
+        }
+        notes.failure = result.as_ref().err().map(|it| (it.to_string(), Instant::now()));
+        let bytes = stored.iter().map(|it| it.bytes.len() as u64);
+        notes.bytes_kept += if result.is_ok() { bytes.sum() } else { 0 };
+        result.is_ok()
+    }
+
+    pub(super) fn note(&self, event: &Event) {
+        if let Event::Coordinator(progress) = event {
+            self.notes.lock().coordinator = Some((*progress, Instant::now()));
+        }
+    }
+
+    /// What it has of `slots`: their batches, or else what those list under `topic`. It stops once it
+    /// has found `enough` bytes, and then also returns `true`.
+    pub async fn find(
+        self: &Arc<Self>,
+        mut slots: Vec<Slot>,
+        topic: Option<Bytes>,
+        enough: usize,
+    ) -> (Vec<(Slot, Found)>, bool) {
+        let (mut found, mut room) = (Vec::new(), enough);
+        // A bucket that hangs must not hold up the threads for what is on the disk.
+        for (may_wait, turns) in [false, true].into_iter().zip(&self.turns) {
+            if slots.is_empty() || room == 0 {
+                break;
+            }
+            let (turn, stores, topic) =
+                (turns.clone().acquire_owned().await, self.clone(), topic.clone());
+            let work = move || {
+                let _turn = turn;
+                slots.retain(|slot| {
+                    let is_left = room == 0 || (!may_wait && stores.store.needs_archive(*slot));
+                    if let Some(it) =
+                        (!is_left).then(|| stores.read(*slot, topic.as_deref())).flatten()
+                    {
+                        room = room.saturating_sub(it.bytes());
+                        found.push((*slot, it));
+                    }
+                    is_left
+                });
+                (slots, found, room)
+            };
+            let work = AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
+            (slots, found, room) = work.await.unwrap_or_default();
+        }
+        (found, !slots.is_empty())
+    }
+
+    fn read(&self, slot: Slot, topic: Option<&[u8]>) -> Option<Found> {
+        let whole = || self.store.read(slot).ok()?;
+        let Some(topic) = topic else { return Some(Found::Whole(whole()?.into())) };
+        let mut proof = match self.store.topic(slot, topic) {
+            Some((by_outline, _)) => by_outline.contents?.topic,
+            None => {
+                let Entry { batch, leaf, .. } = entry_of(whole()?)?;
+                TopicIndex::of(&batch?, leaf.kind, leaf.time).prove(topic)
+            }
+        };
+        // A shared slice would keep its whole batch in memory.
+        proof
+            .payments
+            .iter_mut()
+            .for_each(|it| it.transaction = Bytes::copy_from_slice(&it.transaction));
+        Some(Found::Topic(proof))
+    }
+
+    /// For how long its coordinator has been silent, unless that is known to be beyond `epoch`.
+    pub fn silence_within(&self, epoch: u64) -> Option<Duration> {
+        match self.notes.lock().coordinator {
+            Some((progress, at)) => (progress.epoch <= epoch).then(|| at.elapsed()),
+            None => Some(SILENCE),
+        }
+    }
+
+    /// Puts its figures in `status`, and what is wrong in `details`. Returns how long it has been stalled.
+    pub fn describe(&self, status: &mut Status, details: &mut Vec<String>) -> Option<Duration> {
+        let (health, notes) = (self.store.health(), self.notes.lock());
+        let (progress, heard_at) = notes.coordinator.unzip();
+        status.set_state(if progress.is_some() { State::Mirroring } else { State::Starting });
+        let Progress { ordered, retrieved, .. } = progress.unwrap_or_default();
+        (status.ordered, status.retrieved, status.catching_up) = (ordered.0, retrieved.0, false);
+        (status.bytes_read, status.useful_download_bytes) = (notes.bytes_kept, notes.bytes_kept);
+        (status.whole_log_bytes, status.archive_bytes) = (health.log_bytes, health.archived_bytes);
+        status.disk_free_bytes = Some(health.free_bytes);
+        details.extend(health.archive_alarm.into_iter().chain(health.read_alarm));
+        details
+            .extend(notes.failure.iter().map(|(why, _)| format!("it cannot keep batches: {why}")));
+        if !self.store.has_room() {
+            details.push("it takes no batches until more of its log is archived".into());
+        }
+        let silence = heard_at.map(|it| it.elapsed());
+        if silence.is_none_or(|it| it >= SILENCE) {
+            details.push("it does not hear its coordinator".into());
+        }
+        silence.filter(|it| *it >= SILENCE)
+    }
+}
+
+/// It has no blocks and no prefix, so retrieval does nothing of its own accord.
+impl Storage for ShardStores {
+    fn block(&self, _: BlockNumber) -> Option<Arc<FullBlock>> {
+        None
+    }
+
+    fn block_of(&self, _: Slot) -> Option<Arc<FullBlock>> {
+        None
+    }
+
+    fn first_gap(&self) -> Option<Range<BlockNumber>> {
+        None
+    }
+
+    fn durable(&self) -> Slot {
+        Slot(0)
+    }
+
+    fn first_damaged(&self) -> Option<Range<Slot>> {
+        None
+    }
+
+    fn first_whole(&self) -> Slot {
+        Slot(0)
+    }
+
+    fn root(&self, _: Slot) -> Option<Digest> {
+        None
+    }
+
+    fn standing(&self) -> Standing {
+        let notes = self.notes.lock();
+        let is_slow = notes.writes.values().any(|began| began.elapsed() > SLOW_WRITE);
+        let has_failed = notes.failure.as_ref().is_some_and(|(_, at)| at.elapsed() < RETRY);
+        Standing {
+            generation: self.process.wrapping_add(self.store.losses()),
+            end: self.store.end(),
+            is_ready: !is_slow && !has_failed && self.store.has_room(),
+            ..Standing::default()
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! The dealer against shards whose links swing, and that die, hang and lose their disks, by a seed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tidelog_core::{Header, Leaf, NodeId, Slot, SlotKind, Thresholds};
+
+use super::Dealer;
+use crate::timer::Timer;
+use crate::wire::dealing::{Deal, Ordered, Progress, Report, Standing};
+use crate::wire::retrieval::BatchName;
+
+const TICK: Duration = Duration::from_millis(5);
+/// From a deal to the first chunk, and from a batch's notices to its block.
+const ROUND_TRIP: Duration = Duration::from_millis(180);
+const ORDERING: Duration = Duration::from_millis(250);
+const MBPS: f64 = 125_000.0;
+
+#[derive(Default)]
+struct Shard {
+    bytes_per_s: f64,
+    is_down: bool,
+    has_hung_disk: bool,
+    generation: u64,
+    /// Oldest first: when its first chunk can come, and how many bytes are missing.
+    fetches: Vec<(Duration, BatchName, f64)>,
+    fetched: BTreeSet<BatchName>,
+    to_keep: BTreeMap<BatchName, Ordered>,
+    held: BTreeMap<Slot, Leaf>,
+    reports: Vec<Report>,
+}
+
+impl Shard {
+    fn handle(&mut self, now: Duration, deal: Deal) {
+        let name = match deal {
+            Deal::Fetch(name, _) => name,
+            Deal::Keep(batch) => {
+                self.to_keep.insert(BatchName::of(&batch.header), *batch);
+                BatchName::of(&batch.header)
+            }
+            Deal::Drop(name, _) => {
+                self.fetches.retain(|it| it.1 != name);
+                self.fetched.remove(&name);
+                self.to_keep.remove(&name);
+                return;
+            }
+            Deal::Survey { slots, with_leaves } => {
+                let held = self.held.range(slots.clone());
+                self.reports
+                    .extend(held.clone().filter(|_| with_leaves).map(|it| Report::Kept(*it.1)));
+                return self.reports.push(Report::Holds(slots, held.map(|it| *it.0).collect()));
+            }
+            Deal::Progress(_) => {
+                let end = self.held.last_key_value().map_or(Slot(0), |it| it.0.next());
+                let (generation, is_ready) = (self.generation, !self.has_hung_disk);
+                return self.reports.push(Report::Standing(Standing {
+                    epoch: 0,
+                    generation,
+                    end,
+                    is_ready,
+                }));
+            }
+        };
+        if !self.fetched.contains(&name) && self.fetches.iter().all(|it| it.1 != name) {
+            self.fetches.push((now + ROUND_TRIP, name, name.length.into()));
+        }
+    }
+
+    /// Returns the bytes that it has downloaded.
+    fn work(&mut self, now: Duration) -> f64 {
+        let (all, mut room) =
+            (self.bytes_per_s * TICK.as_secs_f64(), self.bytes_per_s * TICK.as_secs_f64());
+        for (_, _, missing) in self.fetches.iter_mut().filter(|it| it.0 <= now) {
+            (room, *missing) = ((room - *missing).max(0.0), (*missing - room).max(0.0));
+        }
+        for (_, name, _) in self.fetches.extract_if(.., |it| it.2 == 0.0) {
+            self.fetched.insert(name);
+            self.reports
+                .extend((!self.to_keep.contains_key(&name)).then_some(Report::Fetched(name)));
+        }
+        let is_done =
+            |name: &BatchName, _: &mut _| !self.has_hung_disk && self.fetched.remove(name);
+        for (name, Ordered { slot, kind, time, .. }) in self.to_keep.extract_if(.., is_done) {
+            let leaf = Leaf { slot, header: name.header, contents: None, kind, time };
+            self.held.insert(slot, leaf);
+            self.reports.push(Report::Kept(leaf));
+        }
+        all - room
+    }
+}
+
+struct Mirror {
+    rng: ChaCha8Rng,
+    now: Duration,
+    dealer: Dealer,
+    shards: Vec<Shard>,
+    /// Every batch with the time of its block, and how many of them the dealer has been given.
+    log: Vec<(Duration, Ordered)>,
+    admitted: usize,
+    /// How long after its block each slot was kept.
+    delays: BTreeMap<Slot, Duration>,
+    retrieved: Slot,
+    downloaded: f64,
+}
+
+impl Mirror {
+    fn new(seed: u64, shards: usize, mbps: f64) -> Self {
+        let shard = |_| Shard { bytes_per_s: mbps * MBPS, ..Shard::default() };
+        let (now, log, admitted, delays, retrieved, downloaded) = Default::default();
+        let (rng, dealer) = (ChaCha8Rng::seed_from_u64(seed), Dealer::new(Thresholds::of(128)));
+        let shards = (0..shards).map(shard).collect();
+        let mut mirror =
+            Self { rng, now, dealer, shards, log, admitted, delays, retrieved, downloaded };
+        mirror.wipe_coordinator();
+        mirror
+    }
+
+    fn wipe_coordinator(&mut self) {
+        self.dealer = Dealer::new(Thresholds::of(128));
+        (self.admitted, self.retrieved, self.delays) = Default::default();
+        self.dealer
+            .set_shards(self.now, &Vec::from_iter((0..self.shards.len() as u16).map(NodeId)));
+    }
+
+    /// Runs for so many `seconds` in which the log grows by `mbps`, in 200 batches a second.
+    fn run(&mut self, seconds: u32, mbps: f64) {
+        for _ in 0..seconds * 200 {
+            self.now += TICK;
+            if mbps > 0.0 {
+                self.give_notice(mbps * MBPS * TICK.as_secs_f64());
+            }
+            self.tick();
+        }
+    }
+
+    fn give_notice(&mut self, mean_bytes: f64) {
+        let (slot, length) =
+            (Slot(self.log.len() as u64), (mean_bytes * self.rng.random_range(0.2..1.8)) as u32);
+        let header = Header {
+            length,
+            count: slot.0 as u32,
+            ..Header::opening(Default::default(), Default::default())
+        };
+        for seat in Thresholds::of(128).validators().take(43) {
+            self.dealer.handle_notice(self.now, seat, &[BatchName::of(&header)]);
+        }
+        let batch =
+            Ordered { slot, header, kind: SlotKind::Plain, time: Default::default(), epoch: 0 };
+        self.log.push((self.now + ORDERING, batch));
+    }
+
+    fn tick(&mut self) {
+        let now = self.now;
+        while let Some((_, batch)) = self.log.get(self.admitted).filter(|it| it.0 <= now) {
+            self.dealer.want(now, *batch, false);
+            self.admitted += 1;
+        }
+        let progress = Progress { retrieved: self.retrieved, ..Progress::default() };
+        let unheld = self.dealer.poll(Slot(0), progress, &mut Timer { now, next: None });
+        if !unheld.is_empty() {
+            let batches = Vec::from_iter(unheld.iter().map(|it| self.log[it.0 as usize].1));
+            self.dealer.want_again(now, &batches, true);
+        }
+        for (id, deal) in self.dealer.take_deals() {
+            let shard = Some(&mut self.shards[usize::from(id.0)]).filter(|it| !it.is_down);
+            shard.into_iter().for_each(|it| it.handle(now, deal.clone()));
+        }
+        for (id, shard) in (0..).zip(&mut self.shards).filter(|(_, it)| !it.is_down) {
+            self.downloaded += shard.work(now);
+            for report in shard.reports.drain(..) {
+                self.dealer.handle_report(now, NodeId(id), &report);
+                if let Report::Kept(Leaf { slot, .. }) = report {
+                    self.delays.entry(slot).or_insert(now - self.log[slot.0 as usize].0);
+                }
+            }
+        }
+        while self.delays.contains_key(&self.retrieved) {
+            self.retrieved = self.retrieved.next();
+        }
+    }
+
+    /// Lets it finish, and returns the longest wait for a slot and the downloads as a multiple of the log.
+    fn settle(&mut self, seconds: u32) -> (Duration, f64) {
+        self.run(seconds, 0.0);
+        assert_eq!(self.retrieved.0, self.log.len() as u64);
+        let bytes: f64 = self.log.iter().map(|(_, it)| f64::from(it.header.length)).sum();
+        (*self.delays.values().max().unwrap(), self.downloaded / bytes)
+    }
+
+    fn holds_all(&self) -> bool {
+        let up = self.shards.iter().filter(|it| !it.is_down);
+        BTreeSet::from_iter(up.flat_map(|it| it.held.keys())).len() == self.log.len()
+    }
+}
+
+#[test]
+fn shards_on_links_that_swing_between_20_and_1000_mbps_keep_up_with_2500() {
+    for seed in 0..4 {
+        let mut mirror = Mirror::new(seed, 24, 200.0);
+        for _ in 0..30 {
+            mirror.run(1, 2500.0);
+            for shard in &mut mirror.shards {
+                if mirror.rng.random_bool(0.2) {
+                    shard.bytes_per_s = 20.0 * MBPS * 50f64.powf(mirror.rng.random());
+                }
+            }
+        }
+        let (longest, downloads) = mirror.settle(3);
+        assert!(
+            longest < Duration::from_millis(1500) && downloads < 1.05,
+            "{seed}: {longest:?}, {downloads}"
+        );
+    }
+}
+
+#[test]
+fn no_fault_of_a_shard_delays_a_slot_by_a_second_and_all_that_it_held_is_fetched_again() {
+    let faults: [fn(&mut Shard); 4] = [
+        |it| it.is_down = true,
+        |it| it.has_hung_disk = true,
+        |it| it.bytes_per_s = 6.0 * MBPS,
+        |it| *it = Shard { bytes_per_s: it.bytes_per_s, generation: 1, ..Shard::default() },
+    ];
+    for (seed, fault) in (0..16).zip(faults.into_iter().cycle()) {
+        let mut mirror = Mirror::new(seed, 4, 60.0);
+        mirror.run(5, 140.0);
+        fault(&mut mirror.shards[1]);
+        mirror.run(20, 140.0);
+        let (longest, _) = mirror.settle(5);
+        assert!(longest < Duration::from_secs(1) && mirror.holds_all(), "{seed}: {longest:?}");
+    }
+}
+
+#[test]
+fn a_coordinator_that_has_lost_its_disk_has_nothing_downloaded_again() {
+    let mut mirror = Mirror::new(0, 4, 60.0);
+    mirror.run(30, 100.0);
+    let (_, downloads) = mirror.settle(2);
+    mirror.wipe_coordinator();
+    assert_eq!(mirror.settle(2).1, downloads);
+}
+
+#[test]
+fn shards_that_are_all_too_slow_are_not_given_the_same_batches_twice() {
+    let mut mirror = Mirror::new(0, 4, 20.0);
+    mirror.run(10, 160.0);
+    let (_, downloads) = mirror.settle(15);
+    assert!(downloads < 1.1, "{downloads}");
+}

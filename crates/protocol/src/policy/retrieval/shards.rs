@@ -1,0 +1,87 @@
+//! A coordinator's shards: which of them work, and how soon each would finish a batch (rule U8).
+//!
+//! A shard's rate is what it has lately fetched, over the time for which it owed anything. That time
+//! includes its round trips, so a shard with room on its link shows a higher rate the more it is
+//! given. Dealing by these rates thus makes batches take about equally long at all shards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::NodeId;
+
+use crate::policy::parameters::retrieval::dealing::*;
+use crate::wire::dealing::Standing;
+
+#[derive(Default)]
+pub(super) struct Shard {
+    /// The last that it has said.
+    pub standing: Option<Standing>,
+    /// When it last said anything, or else was listed.
+    pub heard_at: Duration,
+    /// Whether what it held has been given up.
+    pub is_gone: bool,
+    /// The bytes that it has yet to fetch, and how many of them are repairs.
+    pub owed: (usize, usize),
+    /// Whether a new batch has waited for it longer than batches take while no link is full.
+    pub has_queue: bool,
+    /// The bytes that it has lately fetched, and the seconds that it took for them.
+    pub fetched: f64,
+    took: f64,
+}
+
+impl Shard {
+    pub fn listed_at(heard_at: Duration) -> Self {
+        Self { heard_at, ..Self::default() }
+    }
+
+    pub fn is_heard(&self, now: Duration) -> bool {
+        self.standing.is_some() && now < self.heard_at + LATE
+    }
+
+    /// Whether it can be counted on to keep what it is dealt.
+    pub fn is_sound(&self, now: Duration) -> bool {
+        self.is_heard(now) && self.standing.is_some_and(|it| it.is_ready)
+    }
+
+    pub fn has_entered(&self, epoch: u64) -> bool {
+        self.standing.is_some_and(|it| it.epoch >= epoch)
+    }
+
+    /// So much time has passed with what it owes.
+    pub fn age(&mut self, time: Duration) {
+        let kept = (-time.as_secs_f64() / MEMORY.0).exp();
+        let busy = if self.owed.0 > 0 { (1.0 - kept) * MEMORY.0 } else { 0.0 };
+        (self.fetched, self.took) = (self.fetched * kept, self.took * kept + busy);
+    }
+
+    pub fn owe(&mut self, bytes: usize, is_repair: bool) {
+        self.owed.0 += bytes;
+        self.owed.1 += if is_repair { bytes } else { 0 };
+    }
+
+    fn rate(&self) -> f64 {
+        (self.fetched + MEMORY.1 * FIRST_RATE) / (self.took + MEMORY.1)
+    }
+
+    pub fn has_room(&self, is_repair: bool) -> bool {
+        let most = (self.rate() * AHEAD.0).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1);
+        let may_repair = !self.has_queue && self.owed.1 as f64 <= self.rate() * AHEAD.1;
+        (self.owed.0 as f64) < most && (may_repair || !is_repair)
+    }
+}
+
+pub(super) type Shards = BTreeMap<NodeId, Shard>;
+
+/// Of the shards that are heard and `eligible`, the one that would finish `bytes` more first. One
+/// whose disk is slow comes last.
+pub(super) fn quickest(
+    shards: &Shards,
+    now: Duration,
+    bytes: usize,
+    eligible: impl Fn(NodeId, &Shard) -> bool,
+) -> Option<NodeId> {
+    let candidates = shards.iter().filter(|(id, it)| it.is_heard(now) && eligible(**id, it));
+    let rank = |it: &Shard| (!it.is_sound(now), (it.owed.0 + bytes) as f64 / it.rate());
+    let ranked = candidates.map(|(id, it)| (rank(it), *id));
+    ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, id)| id)
+}
