@@ -38,6 +38,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
+    anyhow::ensure!(
+        !config.me().is_shard(),
+        "a shard checks its own data while it runs, and its mirror fetches again whatever is damaged\n\
+         remedy: start it, and watch `tidelog status`"
+    );
     let disk = open_stopped(&config, &args.config, args.rebuild)?;
     let (archive, opening) = (config.archive(disk.clone())?, config.store_opening());
     let style =

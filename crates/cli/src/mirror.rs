@@ -1,4 +1,4 @@
-//! `tidelog mirror`: one mirror, in this process. SIGHUP makes it reload its configuration.
+//! `tidelog mirror`: one mirror, or one shard of a mirror, in this process. SIGHUP makes it reload its configuration.
 
 use std::path::PathBuf;
 
@@ -10,7 +10,7 @@ use crate::daemon::Daemon;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The mirror's node.toml
+    /// The node.toml of the mirror or the shard
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
     /// The charter that is to make this newcomer a member. Once that has been passed, leave this out

@@ -38,6 +38,23 @@ pub enum Candidate {
         addresses: Addresses,
         signing_key: [u8; 32],
     },
+    /// A shard of the mirror with this name.
+    Shard {
+        mirror: String,
+        operator: Operator,
+        addresses: Addresses,
+        signing_key: [u8; 32],
+    },
+}
+
+/// What a new node is to be.
+pub enum NewRole {
+    /// The holder of a seat.
+    Validator,
+    /// A mirror.
+    Mirror,
+    /// A shard of the mirror with this name.
+    ShardOf(String),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,7 +92,7 @@ impl Candidate {
     fn signing_key(&self) -> [u8; 32] {
         match self {
             Self::Rotation { keys, .. } | Self::Newcomer { keys, .. } => keys.signing_key,
-            Self::Mirror { signing_key, .. } => *signing_key,
+            Self::Mirror { signing_key, .. } | Self::Shard { signing_key, .. } => *signing_key,
         }
     }
 
@@ -112,14 +129,14 @@ pub fn rotate(config: &Path, out: &Path) -> Result<Enrolment, FileError> {
     Candidate::Rotation { cluster: cluster.committee.id(), node, keys }.publish(&seed, file, config)
 }
 
-/// Makes the empty `folder` a validator or a mirror that a charter has yet to list, with a copy of
+/// Makes the empty `folder` a validator, a mirror or a shard that a charter has yet to list, with a copy of
 /// `cluster_file` if one is given, and writes its public file into `out`.
 pub fn enrol(
     folder: &Path,
     out: &Path,
     cluster_file: Option<&Path>,
     (operator, addresses): (Operator, Addresses),
-    is_mirror: bool,
+    role: NewRole,
 ) -> Result<Enrolment, FileError> {
     let file = out.join(format!("{}.member", operator.name));
     let application = Application::of(&operator, &addresses);
@@ -129,12 +146,18 @@ pub fn enrol(
         let text = read_text(path).map_err(|error| cannot_write(folder, error))?;
         write_file(&folder.join(&settings.cluster), text)?;
     }
-    if is_mirror {
+    if !matches!(role, NewRole::Validator) {
         let seed = rand::random();
         let key = MirrorKey::new(seed);
         let config = create_mirror(folder, &settings, &key)?;
-        let mirror = Candidate::Mirror { operator, addresses, signing_key: key.public() };
-        return mirror.publish(&seed, file, &config);
+        let signing_key = key.public();
+        let candidate = match role {
+            NewRole::ShardOf(mirror) => {
+                Candidate::Shard { mirror, operator, addresses, signing_key }
+            }
+            _ => Candidate::Mirror { operator, addresses, signing_key },
+        };
+        return candidate.publish(&seed, file, &config);
     }
     let (config, keys) = create_newcomer(folder, &settings)?;
     let NodeFile { key, .. } = settings;

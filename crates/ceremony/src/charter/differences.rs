@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::fmt::Display;
 
 use tidelog_core::{
-    Addresses, Digest, Mirrors, Node, NumberedKey, Operator, Payers, Protocol, Seat, Terms,
+    Addresses, Digest, Mirrors, Node, NumberedKey, Operator, Payers, Protocol, Seat, Shard, Terms,
 };
 
 use super::proposal::Proposal;
@@ -145,6 +145,28 @@ impl Lines {
                     [old.signing_key, mirror.signing_key],
                 ),
                 None => self.new_node("The mirrors gain", &mirror.node, mirror.signing_key),
+            }
+            let (name, earlier) = (&mirror.node.operator.name, old.of_node(mirror.node.id));
+            let earlier = earlier.map_or(&[][..], |it| &it.shards);
+            let gone = earlier
+                .iter()
+                .filter(|old| mirror.shards.iter().all(|it| it.node.id != old.node.id));
+            self.0.extend(
+                gone.map(|it| format!("The shard {} of {name} is removed.", it.node.operator.name)),
+            );
+            for Shard { node, signing_key } in &mirror.shards {
+                match earlier.iter().find(|it| it.node.id == node.id) {
+                    Some(old) => self.same_node(
+                        &format!("The shard {}", old.node.operator.name),
+                        [&old.node, node],
+                        [old.signing_key, *signing_key],
+                    ),
+                    None => self.new_node(
+                        &format!("The mirror {name} gains the shard"),
+                        node,
+                        *signing_key,
+                    ),
+                }
             }
         }
         self.field("`agree`", old.agree().unwrap_or(0), new.agree().unwrap_or(0));

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Terms, ValidatorId,
-    deal_coin,
+    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Shard, Terms,
+    ValidatorId, deal_coin,
 };
 
 use super::candidates::Candidate;
@@ -37,6 +37,10 @@ pub struct Change {
     pub add_mirrors: Vec<PathBuf>,
     /// The names of mirrors to take off the list.
     pub remove_mirrors: Vec<String>,
+    /// The `.member` files of new shards, each of which names its mirror.
+    pub add_shards: Vec<PathBuf>,
+    /// The names of shards to take off their mirrors.
+    pub remove_shards: Vec<String>,
     /// The new `agree`, or 0 for none.
     pub agree: Option<u8>,
     /// Nodes by their names, each with a new `peer`.
@@ -64,7 +68,7 @@ impl Change {
 }
 
 /// The charter that follows the newest of `cluster`, which was read from `cluster_file`, with `change` made.
-/// New nodes get the next ids: validators by their seats, and then mirrors in the order given.
+/// New nodes get the next ids: validators by their seats, and then mirrors and shards in the order given.
 pub fn draft(
     cluster: &Cluster,
     cluster_file: &Path,
@@ -89,6 +93,7 @@ pub fn draft(
     draft.change_seats(&change.seats)?;
     draft.add_seats(&change.add_seats)?;
     draft.change_mirrors(change)?;
+    draft.change_shards(change)?;
     for (name, peer) in &change.peers {
         draft.node_to_move(name)?.addresses.peer.clone_from(peer);
     }
@@ -231,6 +236,9 @@ impl Draft<'_> {
                 Candidate::Mirror { .. } => {
                     return refuse("it is a mirror's", "give it to --add-mirror");
                 }
+                Candidate::Shard { .. } => {
+                    return refuse("it is a shard's", "give it to --add-shard");
+                }
             };
             let seat = &mut self.terms.seats[seat.index()];
             if seat.keys == keys {
@@ -250,11 +258,33 @@ impl Draft<'_> {
         for path in &change.add_mirrors {
             let Candidate::Mirror { operator, addresses, signing_key } = Candidate::load(path)?
             else {
-                let remedy = "give it to --seat, or enrol the node with --mirror";
-                return Err(FileError::new(path, "it is a validator's", remedy));
+                let remedy = "give it to --seat or --add-shard, or enrol the node with --mirror";
+                return Err(FileError::new(path, "it is a validator's or a shard's", remedy));
             };
             let node = Node { id: self.new_id()?, operator, addresses };
             self.mirrors.push(Mirror::new(node, signing_key));
+        }
+        Ok(())
+    }
+
+    fn change_shards(&mut self, change: &Change) -> Result<(), FileError> {
+        for name in &change.remove_shards {
+            let is_named = |it: &mut Shard| it.node.operator.name == *name;
+            let shards = self.mirrors.iter_mut().flat_map(|it| it.shards.extract_if(.., is_named));
+            shards.last().ok_or_else(|| unknown(self.cluster_file, "shard", name))?;
+        }
+        for path in &change.add_shards {
+            let Candidate::Shard { mirror, operator, addresses, signing_key } =
+                Candidate::load(path)?
+            else {
+                let remedy = "use a file that `tidelog charter enrol --shard-of MIRROR` wrote";
+                return Err(FileError::new(path, "it is no shard's", remedy));
+            };
+            let node = Node { id: self.new_id()?, operator, addresses };
+            let own = self.mirrors.iter_mut().find(|it| it.node.operator.name == mirror);
+            let shards = &mut own.ok_or_else(|| unknown(path, "mirror", &mirror))?.shards;
+            shards.push(Shard { node, signing_key });
+            shards.sort_by_key(|it| it.node.id);
         }
         Ok(())
     }

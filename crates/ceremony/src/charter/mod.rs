@@ -21,7 +21,7 @@ mod proposal;
 mod retention;
 
 pub use approvals::{Gathered, approve, gather, inherit};
-pub use candidates::{Candidate, Enrolment, enrol, rotate};
+pub use candidates::{Candidate, Enrolment, NewRole, enrol, rotate};
 pub use differences::{cautions, differences};
 pub use draft::{Change, draft};
 pub use node_files::{NodeFiles, append_handovers};

@@ -215,9 +215,9 @@ impl Proposal {
             return Err(format!("two nodes are called {name}"));
         }
         let validators = self.present.terms().seats.iter().map(|it| &it.node);
-        let mut before = validators.chain(self.present_mirrors().iter().map(|it| &it.node));
+        let mut before = validators.chain(self.present_mirrors().nodes().map(|it| it.0));
         let was_anothers = self.cluster.former_mirrors.contains(id)
-            || self.cluster.mirrors.iter().any(|it| it.node.id == *id && it.signing_key != *key);
+            || self.cluster.mirrors.nodes().any(|it| it.0.id == *id && it.1 != key);
         if was_anothers && self.present.terms().nodes().all(|it| it.0.id != *id) {
             return Err(format!("{name} has the id {id}, which a mirror has had before"));
         }

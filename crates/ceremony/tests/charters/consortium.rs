@@ -61,9 +61,8 @@ impl Consortium {
     pub fn enrol(&self, name: &str, is_mirror: bool) -> PathBuf {
         let node = (Operator { name: name.into(), contact: String::new() }, addresses(name));
         let cluster = self.path("cluster.toml");
-        charter::enrol(&self.path(name), &self.path(""), Some(&cluster), node, is_mirror)
-            .unwrap()
-            .file
+        let role = if is_mirror { charter::NewRole::Mirror } else { charter::NewRole::Validator };
+        charter::enrol(&self.path(name), &self.path(""), Some(&cluster), node, role).unwrap().file
     }
 
     /// The change that gives `seat` to the newcomer `name`.

@@ -30,6 +30,12 @@ pub struct Args {
     /// Take the mirror with this name off the list
     #[arg(long, value_name = "NAME")]
     remove_mirror: Vec<String>,
+    /// Add the shard of this .member file to the mirror that it names
+    #[arg(long, value_name = "FILE")]
+    add_shard: Vec<PathBuf>,
+    /// Take the shard with this name off its mirror, whose other shards then fetch what it held
+    #[arg(long, value_name = "NAME")]
+    remove_shard: Vec<String>,
     /// How many mirrors must agree for a read by topic. With 0, readers rely on validators that download
     #[arg(long, value_name = "N")]
     agree: Option<u8>,
@@ -84,6 +90,8 @@ impl From<Args> for (Access, Change) {
             coin_key: None,
             add_mirrors: args.add_mirror,
             remove_mirrors: args.remove_mirror,
+            add_shards: args.add_shard,
+            remove_shards: args.remove_shard,
             agree: args.agree,
             peers: args.peer,
             clients: args.client,

@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_ceremony::charter::{self, Enrolment, NodeFiles, Proposal, cautions, differences};
+use tidelog_ceremony::charter::{
+    self, Enrolment, NewRole, NodeFiles, Proposal, cautions, differences,
+};
 use tidelog_client::{Client, Options, Right};
 use tidelog_core::{Addresses, Cluster, Operator, Protocol};
 use tokio::task::spawn_blocking;
@@ -33,7 +35,7 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },
-    /// Make the folder of a new validator or mirror, and write NAME.member
+    /// Make the folder of a new validator, mirror or shard, and write NAME.member
     Enrol(Enrol),
     /// Print the next charter, with the changes that the options name
     #[command(mut_arg("json", |it| it.hide(true)))]
@@ -100,6 +102,9 @@ pub struct Enrol {
     /// Make a mirror
     #[arg(long)]
     mirror: bool,
+    /// Make a shard of the mirror with this name
+    #[arg(long, value_name = "MIRROR", conflicts_with = "mirror")]
+    shard_of: Option<String>,
     /// Whom the members should call about it
     #[arg(long, default_value = "", hide_default_value = true, value_name = "TEXT")]
     contact: String,
@@ -181,11 +186,16 @@ pub async fn run(command: Command) -> Result<()> {
     Ok(())
 }
 
-fn enrol(Enrol { name, peer, client, mirror, contact, cluster, dir, out }: Enrol) -> Result<()> {
+fn enrol(
+    Enrol { name, peer, client, mirror, shard_of, contact, cluster, dir, out }: Enrol,
+) -> Result<()> {
     let cluster = cluster.or(Some(DEFAULT_CLUSTER_FILE.into()).filter(|it: &PathBuf| it.exists()));
     let dir = dir.unwrap_or_else(|| name.clone().into());
     let node = (Operator { name, contact }, Addresses { peer, client });
-    let made = charter::enrol(&dir, &out.unwrap_or_default(), cluster.as_deref(), node, mirror)?;
+    let role = shard_of
+        .map_or(if mirror { NewRole::Mirror } else { NewRole::Validator }, NewRole::ShardOf);
+    let mirror = !matches!(role, NewRole::Validator);
+    let made = charter::enrol(&dir, &out.unwrap_or_default(), cluster.as_deref(), node, role)?;
     introduce(&made);
     if cluster.is_none() {
         eprintln!("Copy the cluster file to {}.", dir.join("cluster.toml").display());

@@ -12,10 +12,10 @@ use tidelog_node::found::NODE_FILE;
 
 use super::children::Child;
 
-/// A validator or a mirror.
+/// A validator, a mirror or a shard.
 pub struct Member {
-    /// Its seat, or a mirror's node id.
-    pub number: ValidatorId,
+    /// Its seat, or a mirror's node id. Clients do not name a shard.
+    pub number: Option<ValidatorId>,
     pub folder: PathBuf,
     pub child: Child,
 }
@@ -24,26 +24,35 @@ pub struct Member {
 pub enum Role {
     Validator,
     Mirror,
+    Shard,
 }
 
 impl Role {
     pub fn command(self) -> &'static str {
         match self {
             Self::Validator => "node",
+            Self::Mirror | Self::Shard => "mirror",
+        }
+    }
+
+    fn name(self) -> &'static str {
+        match self {
+            Self::Validator => "validator",
             Self::Mirror => "mirror",
+            Self::Shard => "shard",
         }
     }
 
     /// Where in `dir` the founding node `id` is made.
     pub fn folder(self, dir: &Path, id: impl std::fmt::Display) -> PathBuf {
-        dir.join(format!("{}-{id}", self.command()))
+        let name = if matches!(self, Self::Shard) { self.name() } else { self.command() };
+        dir.join(format!("{name}-{id}"))
     }
 
     /// Runs the node `id` in `folder`.
     pub fn child(self, id: impl std::fmt::Display, folder: &Path) -> Child {
-        let role = if matches!(self, Self::Validator) { "validator" } else { "mirror" };
         Child {
-            name: format!("{role} {id}"),
+            name: format!("{} {id}", self.name()),
             arguments: vec![
                 self.command().into(),
                 "--config".into(),
@@ -67,13 +76,16 @@ pub fn catch_up(dir: &Path, cluster: &mut Cluster) -> Result<()> {
 
 /// The members of `cluster` in `dir`, validators first.
 pub fn find(dir: &Path, cluster: &Cluster) -> Result<Vec<Member>> {
-    let validators =
-        (0..).zip(cluster.validators()).map(|(seat, node)| (Role::Validator, seat, node));
+    let validators = (0..)
+        .zip(cluster.validators())
+        .map(|(seat, node)| (Role::Validator, Some(ValidatorId(seat)), node));
     let mirrors = cluster.present_mirrors();
+    let shards =
+        mirrors.iter().flat_map(|it| &it.shards).map(|it| (Role::Shard, None, it.node.clone()));
     let mirrors = mirrors.iter().map(|it| {
-        (Role::Mirror, tidelog_client::mirror_number(cluster, it.node.id).0, it.node.clone())
+        (Role::Mirror, Some(tidelog_client::mirror_number(cluster, it.node.id)), it.node.clone())
     });
-    let listed = Vec::from_iter(validators.chain(mirrors));
+    let listed = Vec::from_iter(validators.chain(mirrors).chain(shards));
 
     // Loading a configuration checks every validator's key, so folders with the usual names are spared that.
     let mut others = folders(dir)?;
@@ -81,11 +93,11 @@ pub fn find(dir: &Path, cluster: &Cluster) -> Result<Vec<Member>> {
     let owned = |it: PathBuf| Some((Config::load(&it.join(NODE_FILE)).ok()?.me().node, it));
     let enrolled = BTreeMap::from_iter(others.into_iter().filter_map(owned));
 
-    let member = |(role, number, Node { id, .. }): (Role, u16, Node)| {
+    let member = |(role, number, Node { id, .. }): (Role, _, Node)| {
         let is_founder = id < NodeId(cluster.addresses.len() as u16);
         let usual = Some(role.folder(dir, id)).filter(|it| is_founder || it.exists());
         let folder = usual.or_else(|| enrolled.get(&id).cloned())?;
-        Some(Member { number: ValidatorId(number), child: role.child(id, &folder), folder })
+        Some(Member { number, child: role.child(id, &folder), folder })
     };
     Ok(listed.into_iter().filter_map(member).collect())
 }

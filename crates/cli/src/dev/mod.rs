@@ -1,7 +1,7 @@
 //! `tidelog dev`: a whole cluster on this machine, a process for each validator and mirror, and a gateway.
 //!
 //! Validator I serves clients on port base + I and peers on port base + n + I, and the gateway is on
-//! base + 2n. Each mirror takes the next two ports, for clients and for peers. A process that dies is left
+//! base + 2n. Each mirror and then each shard takes the next two ports, for clients and for peers. A process that dies is left
 //! dead, so that the user can watch the others carry on. SIGHUP is passed on to them all.
 
 mod children;
@@ -16,7 +16,8 @@ use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_ceremony::charter::append_handovers;
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{
-    Addresses, Cluster, Mirrors, NodeId, Parties, Payers, Protocol, Rules, ValidatorId, Verifier,
+    Addresses, Cluster, Mirror, Mirrors, NodeId, Parties, Payers, Protocol, Rules, ValidatorId,
+    Verifier,
 };
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
@@ -45,13 +46,16 @@ pub struct Args {
     /// How many mirrors. With any, they serve all reads and validators only vote [default: 0]
     #[arg(long, value_parser = clap::value_parser!(u16).range(0..=Mirrors::MAX as i64))]
     mirrors: Option<u16>,
+    /// How many shards each mirror has, which fetch and keep its batches [default: 0]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(0..=Mirror::MAX_SHARDS as i64))]
+    shards: Option<u16>,
     /// How long gateways remember an idempotency key, which is the most that their --keep-hours may be [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = key_retention::seconds)]
     key_retention: Option<u32>,
     /// The folder for the cluster's files and data
     #[arg(long, default_value = ".tidelog")]
     dir: PathBuf,
-    /// The first of the ports, of which each validator or mirror takes two and the gateway one [default: 7400]
+    /// The first of the ports, of which each validator, mirror or shard takes two and the gateway one [default: 7400]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
     /// Only write the files
@@ -109,6 +113,9 @@ pub async fn run(args: Args) -> Result<()> {
         if cluster.mirrors.iter().next().is_some() {
             eprintln!("Run mirror I with: {}", command(Role::Mirror));
         }
+        if cluster.mirrors.iter().any(|it| !it.shards.is_empty()) {
+            eprintln!("Run shard I with: {}", command(Role::Shard));
+        }
         return Ok(());
     }
     let stop = tidelog_node::stop_signal()?;
@@ -125,8 +132,9 @@ pub async fn run(args: Args) -> Result<()> {
 fn create(args: &Args) -> Result<Cluster> {
     let n = args.nodes.unwrap_or(DEFAULT_NODES);
     let base = args.base_port.unwrap_or(DEFAULT_BASE_PORT);
-    let mirrors = args.mirrors.unwrap_or(0);
-    let nodes = n + mirrors;
+    let (mirrors, shards) = (args.mirrors.unwrap_or(0), args.shards.unwrap_or(0));
+    ensure!(shards == 0 || mirrors > 0, "shards belong to mirrors\nremedy: give --mirrors too");
+    let nodes = n + mirrors * (1 + shards);
     ensure!(
         base.checked_add(2 * nodes).is_some(),
         "{nodes} nodes need {} ports from {base} on\nremedy: choose a lower --base-port",
@@ -145,7 +153,7 @@ fn create(args: &Args) -> Result<Cluster> {
     let mut rules = Rules { payers, parties, ..Rules::for_size(n.into()) };
     rules.key_retention.seconds = args.key_retention.unwrap_or(rules.key_retention.seconds);
     let dealt = Dealt::new((0..n).map(addresses).collect(), rules, rand::random())?
-        .with_mirrors((n..nodes).map(addresses).collect())
+        .with_sharded_mirrors((n..nodes).map(addresses).collect(), shards.into())
         .map_err(|(problem, _)| anyhow!(problem))?;
     for id in (0..n).map(ValidatorId) {
         dealt.create_node(
@@ -155,11 +163,8 @@ fn create(args: &Args) -> Result<Cluster> {
         )?;
     }
     for id in (n..nodes).map(NodeId) {
-        dealt.create_mirror(
-            id,
-            &Role::Mirror.folder(&args.dir, id),
-            &NodeFile::new(listen(id.0)),
-        )?;
+        let role = if id.0 < n + mirrors { Role::Mirror } else { Role::Shard };
+        dealt.create_mirror(id, &role.folder(&args.dir, id), &NodeFile::new(listen(id.0)))?;
     }
     tidelog_node::appoint_founders(&dealt, &args.cluster_file())?;
     dealt.write_cluster_file(&args.cluster_file())?;
@@ -198,14 +203,16 @@ fn reopen(args: &Args) -> Result<Cluster> {
         .iter()
         .filter(|it| Role::Mirror.folder(&args.dir, it.node.id).exists())
         .count();
+    let shards = cluster.mirrors.iter().next().map_or(0, |it| it.shards.len());
     let (n, first) = (cluster.thresholds().n, &cluster.addresses[0].client);
     ensure!(
         args.nodes.is_none_or(|nodes| usize::from(nodes) == n)
             && args.payers.is_none_or(|wanted| usize::from(wanted) == payers)
             && args.mirrors.is_none_or(|wanted| usize::from(wanted) == mirrors)
+            && args.shards.is_none_or(|wanted| usize::from(wanted) == shards)
             && args.base_port.is_none_or(|port| first.ends_with(&format!(":{port}"))),
-        "{} already holds a cluster of {n} validators, the first at {first}, {mirrors} mirrors and {payers} payers\n\
-         remedy: leave out --nodes, --mirrors, --payers and --base-port to reopen it, or choose another --dir",
+        "{} already holds a cluster of {n} validators, the first at {first}, {mirrors} mirrors of {shards} shards and {payers} payers\n\
+         remedy: leave out --nodes, --mirrors, --shards, --payers and --base-port to reopen it, or choose another --dir",
         args.dir.display()
     );
     if cluster.charter().terms().protocol < Protocol::CURRENT {
@@ -233,7 +240,7 @@ async fn supervise(
     let mut numbers = Vec::new();
     for Member { number, child, .. } in members::find(&args.dir, cluster)? {
         children.start(child)?;
-        numbers.push(number);
+        numbers.extend(number);
     }
     let mut validators = cluster.thresholds().n;
     let holders = (0..).map(ValidatorId).zip(cluster.validators());
@@ -301,6 +308,9 @@ fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     if let Some(first) = mirrors.iter().next() {
         let (count, first) = (mirrors.iter().count(), &first.node.addresses.client);
         STDOUT.line(format_args!("Reads go to the mirrors. The first of {count} is at {first}"));
+    }
+    if let shards @ 1.. = mirrors.iter().map(|it| it.shards.len()).sum::<usize>() {
+        STDOUT.line(format_args!("{shards} shards fetch and keep the mirrors' batches"));
     }
     if let Some(said) = gateway_said {
         STDOUT.line(format_args!("{said}, for applications; docs/tutorial.md starts there"));

@@ -1,4 +1,4 @@
-//! `tidelog status`: a row for each validator and mirror, with what it reports, which cannot be verified.
+//! `tidelog status`: a row for each validator, mirror and shard, with what it reports, which cannot be verified.
 //!
 //! A validator that does not answer this client may only be closed to it. Its row then has the figures
 //! that it next sends to one that does answer. The command fails if there is no quorum.
@@ -14,7 +14,7 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidelog_client::{Client, Error, Membership, Options, Status};
-use tidelog_core::{Cluster, Operator, ValidatorId};
+use tidelog_core::{Cluster, Node, Operator, ValidatorId};
 
 use self::table::{Row, shortened, table};
 use crate::access::{Access, with_remedy};
@@ -93,6 +93,9 @@ pub async fn run(Args { mut access }: Args) -> Result<()> {
         }
     }
     let mut rows: Vec<_> = shown.into_iter().map(|id| row(&cluster, id, &answers)).collect();
+    let (without_shards, mirrors) = (rows.len(), cluster.present_mirrors());
+    let shards = mirrors.iter().flat_map(|it| &it.shards).filter(|_| access.node.is_none());
+    rows.extend(shards.map(|it| shard_row(&it.node)));
     let witness = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     let witness = witness
         .min_by_key(|(id, status)| {
@@ -104,10 +107,11 @@ pub async fn run(Args { mut access }: Args) -> Result<()> {
     }
 
     let asks_all = answers.len() > 1;
+    let shards = rows.split_off(without_shards);
     let leavers =
         if asks_all { epochs::ask_leavers(&access, &cluster, &rows).await } else { Vec::new() };
     let agree = cluster.present_mirrors().agree().filter(|_| access.node.is_none());
-    print(&access, &cluster, &rows, &leavers, agree)?;
+    print(&access, &cluster, &rows, &[shards, leavers].concat(), agree)?;
     match total_failure(answers) {
         Some(error) => Err(with_remedy(error)),
         None => quorum::require(&rows, others, &client, cluster.thresholds()).await,
@@ -118,10 +122,10 @@ fn print(
     access: &Access,
     cluster: &Cluster,
     rows: &[Row],
-    leavers: &[Row],
+    others: &[Row],
     agree: Option<usize>,
 ) -> Result<()> {
-    let all = [rows, leavers].concat();
+    let all = [rows, others].concat();
     let text = match access.json {
         true => json!(all.iter().map(as_json).collect::<Vec<_>>()).to_string(),
         false => format!("{}\n{}", table(&all, cluster, agree), epochs::summary(cluster, rows)),
@@ -165,6 +169,12 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
         heard_by: None,
         quota_percent,
     }
+}
+
+/// A shard's port may be closed to all but payees, so its row has what a validator has heard.
+fn shard_row(node: &Node) -> Row {
+    let (id, status) = (ValidatorId(node.id.0), Err("it was not asked".into()));
+    Row { id, is_mirror: true, node: node.clone(), status, heard_by: None, quota_percent: None }
 }
 
 /// Puts in the rows that have no status what `witness` has heard since this began. Anything older

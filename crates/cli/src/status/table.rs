@@ -53,8 +53,9 @@ pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
     let is_mirror = rows.iter().any(|row| Some(row.id) == witness && row.is_mirror);
     let role = if is_mirror { "mirror" } else { "validator" };
     let footnote = witness.map(|witness| format!("* as {role} {witness} last heard from it"));
-    let is_ready =
-        |row: &&Row| row.is_mirror && row.status.as_ref().is_ok_and(Status::is_ready_mirror);
+    let is_ready = |row: &&Row| {
+        row.is_mirror && row.status.as_ref().is_ok_and(|it| it.is_ready_mirror() && !it.shard)
+    };
     let ready = rows.iter().filter(is_ready).count();
     let warning = agree.filter(|agree| ready < *agree).map(|agree| {
         format!("Reads by topic need {agree} mirrors, and only {ready} can be seen to keep up.")
@@ -94,6 +95,7 @@ fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
             Membership::Member if status.state() == State::Voting && !status.can_vote() => {
                 "full".into()
             }
+            Membership::Member if status.shard && status.state().is_at_work() => "shard".into(),
             Membership::Member => status.state().name().into(),
             other => other.name().into(),
         },

@@ -60,9 +60,15 @@ impl Cluster {
     }
 
     pub fn created_with_mirrors(n: usize, mirrors: usize) -> Self {
+        Self::created_with_shards(n, mirrors, 0)
+    }
+
+    /// The same with so many `shards` for each mirror. They are the nodes after the mirrors.
+    pub fn created_with_shards(n: usize, mirrors: usize, shards: usize) -> Self {
         let mut cluster = Self::empty(n);
-        cluster.make_room_for(mirrors);
-        let [n, mirrors, port] = [n, mirrors, cluster.base_port.into()].map(|it| it.to_string());
+        cluster.make_room_for(mirrors * (1 + shards));
+        let [n, mirrors, shards, port] =
+            [n, mirrors, shards, cluster.base_port.into()].map(|it| it.to_string());
         cluster.ok(&[
             "dev",
             "--no-run",
@@ -70,6 +76,8 @@ impl Cluster {
             &n,
             "--mirrors",
             &mirrors,
+            "--shards",
+            &shards,
             "--base-port",
             &port,
         ]);
@@ -170,11 +178,12 @@ impl Cluster {
     }
 
     pub fn data(&self, node: usize) -> PathBuf {
-        self.path(&format!(".tidelog/{}-{node}/data", self.role(node)))
+        self.path(&self.config(node)).with_file_name("data")
     }
 
     pub fn config(&self, node: usize) -> String {
-        format!(".tidelog/{}-{node}/node.toml", self.role(node))
+        let is_shard = self.path(&format!(".tidelog/shard-{node}")).exists();
+        format!(".tidelog/{}-{node}/node.toml", if is_shard { "shard" } else { self.role(node) })
     }
 
     /// The command that runs `node`, after which its folder is named too.

@@ -39,7 +39,7 @@ use tokio::time::Instant;
 
 use crate::machines::Rendezvous;
 use crate::record::{STRETCH_SLOTS, Seen};
-use crate::scenario::{Node, ReadMode, Scenario};
+use crate::scenario::{Node, ReadMode, Reader, Scenario};
 pub use access::{Access, Accesses};
 use follow::Followed;
 use scene::Scene;
@@ -82,7 +82,19 @@ pub async fn observe(stage: Stage, rendezvous: &Rendezvous, changed: impl Future
     for it in followed {
         let ((scene, client), end) = (reader(it.node)?, log_end.clone());
         let witness = witness == Some(it);
-        readings.spawn(async move { follow::follow(&scene, it, client, witness, end).await });
+        // The lab's own reading must not fill a coordinator's link, which is not meant to carry the log.
+        let is_asked_for =
+            |reader: &Reader| reader.mode == ReadMode::Follow && reader.nodes.contains(&it.node);
+        let waits = scenario.membership.shards > 0
+            && scenario.membership.is_mirror(it.node)
+            && !scenario.readers.iter().any(is_asked_for);
+        let begin = scene.stage.start + scenario.length;
+        readings.spawn(async move {
+            if waits {
+                tokio::time::sleep_until(begin).await;
+            }
+            follow::follow(&scene, it, client, witness, end).await
+        });
     }
     for (index, entry) in scenario.readers.iter().enumerate() {
         let ReadMode::Current { reads_per_s } = entry.mode else { continue };

@@ -5,7 +5,7 @@ use std::io::{IsTerminal, stderr};
 use super::Scene;
 use super::scene::CLEAR_LINE;
 use crate::record::{Histogram, Seen};
-use crate::scenario::Node;
+use crate::scenario::{Node, Scenario};
 use crate::verdict::Window;
 use crate::words::{self, count, figure};
 
@@ -35,9 +35,10 @@ pub async fn show(scene: &Scene) {
         }
         let over = |seconds| {
             let window = Window { from: second - second.min(seconds), until: second };
+            let Scenario { vote_only, membership, .. } = &*scene.stage.scenario;
             line(
                 &scene.tally.lock().seen,
-                &scene.stage.scenario.vote_only,
+                &Vec::from_iter(vote_only.iter().copied().chain(membership.all_shards())),
                 window,
                 offered(scene, window),
             )
@@ -62,14 +63,14 @@ fn offered(scene: &Scene, window: Window) -> f64 {
     due.sum::<f64>() / (until - from)
 }
 
-fn line(seen: &Seen, vote_only: &[Node], window: Window, offered: f64) -> String {
+fn line(seen: &Seen, without_log: &[Node], window: Window, offered: f64) -> String {
     let (mut saved, mut waiting, mut latency) = (0, 0, Histogram::default());
     for group in &seen.groups {
         saved += window.total(&group.saved);
         waiting += group.unanswered();
         window.of(&group.latency).iter().for_each(|second| latency.merge(second));
     }
-    let reading = || seen.statuses.iter().filter(|(node, _)| !vote_only.contains(node));
+    let reading = || seen.statuses.iter().filter(|(node, _)| !without_log.contains(node));
     let newest = || reading().filter_map(|(_, statuses)| statuses.iter().flatten().last());
     let ordered = newest().map(|status| status.ordered.0).max().unwrap_or(0);
     let retrieved = newest().map(|status| status.retrieved.0).min().unwrap_or(0);

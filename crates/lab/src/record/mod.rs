@@ -58,7 +58,10 @@ pub struct Setting {
     pub about: String,
     /// How many nodes ran.
     pub nodes: u16,
-    /// How many of those, the last ones, are mirrors.
+    /// How many of those, the last ones, are shards.
+    #[serde(default)]
+    pub shards: u16,
+    /// How many, before those, are mirrors.
     pub mirrors: u16,
     /// How many, before those, start outside the committee.
     #[serde(default)]
@@ -153,6 +156,7 @@ impl Setting {
             name: name.into(),
             about: scenario.about.clone(),
             nodes: scenario.nodes,
+            shards: members.mirrors * members.shards,
             mirrors: members.mirrors,
             spares: members.spares,
             absent: (0..scenario.nodes).filter(|node| !members.stays(*node)).collect(),
@@ -175,9 +179,9 @@ impl Setting {
         !self.liars.contains(&node)
     }
 
-    /// The nodes that never lie.
+    /// The validators and mirrors that never lie. A shard is judged through its mirror.
     pub fn honest(&self) -> Vec<Node> {
-        (0..self.nodes).filter(|&node| self.is_honest(node)).collect()
+        (0..self.nodes - self.shards).filter(|&node| self.is_honest(node)).collect()
     }
 
     /// Those of them that are part of the cluster in the end.

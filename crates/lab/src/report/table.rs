@@ -153,6 +153,9 @@ impl fmt::Display for Conditions {
             1 => write!(out, " and a mirror")?,
             _ => write!(out, " and {mirrors} mirrors")?,
         }
+        if self.shards > 0 {
+            write!(out, " with {} shards", self.shards)?;
+        }
         write!(out, " for {seconds} s on {cores} cores")?;
         if *machines > 1 {
             write!(out, " in {machines} machines")?;

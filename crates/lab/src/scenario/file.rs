@@ -18,6 +18,7 @@ pub struct File {
     pub nodes: Spanned<i64>,
     pub spares: Option<Spanned<u16>>,
     pub mirrors: Option<Spanned<u16>>,
+    pub shards: Option<Spanned<u16>>,
     pub seed: Option<u64>,
     pub seconds: Spanned<Amount>,
     pub settle_seconds: Option<Amount>,

@@ -1,5 +1,6 @@
 //! Distances between validators, and the rates of one link.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
@@ -17,12 +18,14 @@ pub struct Network {
     pub queue: Duration,
     /// The share of packets that are lost between any two links, each way: from 0 to 1.
     pub loss: f64,
+    /// The coordinator of each shard, in whose region that is.
+    pub coordinators: BTreeMap<Node, Node>,
 }
 
 impl Network {
     /// The index of the region that `node` is in.
     pub fn region_of(&self, node: Node) -> usize {
-        usize::from(node) % self.regions.len()
+        usize::from(*self.coordinators.get(&node).unwrap_or(&node)) % self.regions.len()
     }
 
     /// How long the way from one node to another takes at least.

@@ -1,8 +1,9 @@
 //! Who holds which seat, and when.
 //!
-//! The file numbers the founders, then the spares, then the mirrors. The cluster gives out node ids in the order in
-//! which it lists nodes, so there the mirrors come before the spares.
+//! The file numbers the founders, then the spares, then the mirrors, then their shards. The cluster gives out node ids in the order in
+//! which it lists nodes, so there the mirrors and shards come before the spares.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_core::{NodeId, ValidatorId};
@@ -18,6 +19,8 @@ pub struct Membership {
     pub spares: u16,
     /// How many mirrors there are.
     pub mirrors: u16,
+    /// How many shards each of them has.
+    pub shards: u16,
     /// By time. The first begins epoch 1.
     pub changes: Vec<Change>,
 }
@@ -78,7 +81,13 @@ impl Membership {
         node >= self.seats && !self.is_mirror(node)
     }
 
-    /// Whether `node` is a mirror.
+    /// All shards, beginning with the first mirror's.
+    pub fn all_shards(&self) -> Range<Node> {
+        let first = self.seats + self.spares + self.mirrors;
+        first..first + self.mirrors * self.shards
+    }
+
+    /// Whether `node` is a mirror or a shard.
     pub fn is_mirror(&self, node: Node) -> bool {
         node >= self.seats + self.spares
     }
@@ -95,7 +104,7 @@ impl Membership {
             join.sort_by_key(|node| self.seat(*node));
             join
         };
-        let mirrors = (self.seats + self.spares..).take(self.mirrors.into());
+        let mirrors = self.seats + self.spares..self.all_shards().end;
         let all = (0..self.seats).chain(mirrors).chain(self.changes.iter().flat_map(by_seat));
         all.zip((0..).map(NodeId))
     }

@@ -1,6 +1,7 @@
-//! Sets of nodes: `"all"`, `"3"`, `"0..6"`, `"1,5,8..12"`, `"region:asia"` and `"random:5"`.
+//! Sets of nodes: `"all"`, `"3"`, `"0..6"`, `"1,5,8..12"`, `"region:asia"`, `"shards"`, `"shard:2"` and `"random:5"`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
@@ -15,8 +16,13 @@ pub enum NodeSet {
 }
 
 impl NodeSet {
-    /// The error says what was expected.
-    pub fn parse(text: &str, nodes: u16, network: Option<&Network>) -> Result<Self, String> {
+    /// The `shards` are the last of all nodes. The error says what was expected.
+    pub fn parse(
+        text: &str,
+        shards: Range<Node>,
+        network: Option<&Network>,
+    ) -> Result<Self, String> {
+        let nodes = shards.end;
         if let Some(count) = text.trim().strip_prefix("random:") {
             return match count.trim().parse() {
                 Ok(count) if (1..=usize::from(nodes)).contains(&count) => Ok(Self::Random(count)),
@@ -25,7 +31,16 @@ impl NodeSet {
         }
         let mut set = BTreeSet::new();
         for part in text.split(',') {
-            set.extend(parse_part(part.trim(), nodes, network)?);
+            set.extend(match part.trim().strip_prefix("shard") {
+                Some(_) if shards.is_empty() => return Err("expected `shards` in this file".into()),
+                Some("s") => shards.clone().collect(),
+                Some(which) => {
+                    let count = shards.len() as u16;
+                    let picked = parse_part(which.strip_prefix(':').unwrap_or(part), count, None)?;
+                    picked.into_iter().map(|it| shards.start + it).collect()
+                }
+                None => parse_part(part.trim(), nodes, network)?,
+            });
         }
         if set.is_empty() {
             return Err("expected at least one node; a range stops before its end".into());

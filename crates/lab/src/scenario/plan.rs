@@ -15,7 +15,7 @@ use super::{Episode, Expect, Membership, Network, Node, PayeeTerms, PayerTerms, 
 pub struct Scenario {
     /// One line on what it shows.
     pub about: String,
-    /// How many nodes there are: the founders, then the spares, and then the mirrors.
+    /// How many nodes there are: the founders, then the spares, then the mirrors, and then their shards.
     pub nodes: u16,
     /// Which of them have seats, and when.
     pub membership: Membership,
@@ -158,9 +158,10 @@ pub enum ReadMode {
 }
 
 impl Scenario {
-    /// Whether `node` must have the whole order when the run ends: it never lies, and has not left.
+    /// Whether `node` must have the whole order when the run ends: it never lies, has not left, and is no shard.
     pub fn must_catch_up(&self, node: Node) -> bool {
-        !self.liars.contains(&node) && self.membership.stays(node)
+        let members = &self.membership;
+        !self.liars.contains(&node) && members.stays(node) && !members.all_shards().contains(&node)
     }
 
     /// The nodes that never lie.

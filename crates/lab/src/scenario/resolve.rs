@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
-use tidelog_core::{Mirrors, Payers};
+use tidelog_core::{Mirror, Mirrors, Payers};
 use toml::Spanned;
 
 use super::file::{self, Amount, File, Mode, Sizes};
@@ -30,7 +30,7 @@ pub struct Context<'a> {
     pub source: &'a Source<'a>,
     pub length: Duration,
     settle: Duration,
-    /// The founders, the spares and the mirrors.
+    /// The founders, the spares, the mirrors and their shards.
     pub nodes: u16,
     pub membership: Membership,
     pub seed: u64,
@@ -67,16 +67,29 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     if let Some(key) = file.spares.as_ref().filter(|it| *it.get_ref() > 1000 - validators) {
         return Err(source.at(key, "expected at most 1000 nodes and spares together"));
     }
-    let [spares, mirrors] =
-        [&file.spares, &file.mirrors].map(|key| key.as_ref().map_or(0, |it| *it.get_ref()));
+    let [spares, mirrors, shards] = [&file.spares, &file.mirrors, &file.shards]
+        .map(|key| key.as_ref().map_or(0, |it| *it.get_ref()));
+    if let Some(key) =
+        file.shards.as_ref().filter(|_| mirrors == 0 || usize::from(shards) > Mirror::MAX_SHARDS)
+    {
+        let most = Mirror::MAX_SHARDS;
+        return Err(
+            source.at(key, format!("expected `mirrors`, and at most {most} shards for each"))
+        );
+    }
+    let membership = Membership { seats: validators, spares, mirrors, shards, changes: Vec::new() };
     let mut context = Context {
         source,
         length: file.seconds.get_ref().seconds(),
         settle: file.settle_seconds.map_or(DEFAULT_SETTLE, Amount::seconds),
-        nodes: validators + spares + mirrors,
-        membership: Membership { seats: validators, spares, mirrors, changes: Vec::new() },
+        nodes: membership.all_shards().end,
         seed: file.seed.unwrap_or(DEFAULT_SEED),
-        network: file.network.as_ref().map(|table| network(source, table)).transpose()?,
+        network: file
+            .network
+            .as_ref()
+            .map(|table| network(source, table, &membership))
+            .transpose()?,
+        membership,
         liars: Vec::new(),
         vote_only: Vec::new(),
     };
@@ -97,7 +110,9 @@ fn scenario(source: &Source) -> Result<Scenario, Mistake> {
     if let Some(text) = &file.vote_only {
         context.vote_only = context.validators(&file.vote_only, "vote_only")?;
         if (0..context.nodes)
-            .filter(|it| context.membership.stays(*it))
+            .filter(|it| {
+                context.membership.stays(*it) && *it < context.membership.all_shards().start
+            })
             .all(|it| context.liars.contains(&it) || context.vote_only.contains(&it))
         {
             return Err(
@@ -157,7 +172,11 @@ fn each<T, U>(
     tables.iter().enumerate().map(|(index, table)| check(index, table)).collect()
 }
 
-fn network(source: &Source, table: &file::Network) -> Result<Network, Mistake> {
+fn network(
+    source: &Source,
+    table: &file::Network,
+    members: &Membership,
+) -> Result<Network, Mistake> {
     let (regions, one_way) = match (&table.regions, &table.rtt_ms) {
         (Some(regions), Some(rtt_ms)) => {
             (regions.get_ref().clone(), one_way_delays(source, regions, rtt_ms)?)
@@ -169,7 +188,10 @@ fn network(source: &Source, table: &file::Network) -> Result<Network, Mistake> {
     if let Some(loss) = table.loss_percent.as_ref().filter(|loss| loss.get_ref().0 > 100.0) {
         return Err(source.at(loss, "expected a percentage from 0 to 100"));
     }
+    let mirrors = members.seats + members.spares..;
+    let coordinators = mirrors.flat_map(|it| std::iter::repeat_n(it, members.shards.into()));
     Ok(Network {
+        coordinators: members.all_shards().zip(coordinators).collect(),
         regions,
         one_way,
         jitter: table.jitter_ms.map(Amount::millis).unwrap_or_default(),
@@ -227,7 +249,7 @@ fn ignored_keys(load: &file::Load) -> impl Iterator<Item = String> {
 
 impl Context<'_> {
     pub fn node_set(&self, text: &Spanned<String>) -> Result<NodeSet, Mistake> {
-        NodeSet::parse(text.get_ref(), self.nodes, self.network.as_ref())
+        NodeSet::parse(text.get_ref(), self.membership.all_shards(), self.network.as_ref())
             .map_err(|expected| self.source.at(text, expected))
     }
 
@@ -371,9 +393,10 @@ impl Context<'_> {
             },
         };
         let mut nodes = self.nodes(&reader.nodes, &format!("reader {index}"))?;
-        let is_vote_only = |node: &Node| self.vote_only.contains(node);
+        let shards = self.membership.all_shards();
+        let is_vote_only = |node: &Node| self.vote_only.contains(node) || shards.contains(node);
         if let Some(text) = reader.nodes.as_ref().filter(|_| nodes.iter().any(is_vote_only)) {
-            return Err(self.source.at(text, "expected no node that is `vote_only`"));
+            return Err(self.source.at(text, "expected no node that is `vote_only`, and no shard"));
         }
         nodes.retain(|node| !is_vote_only(node));
         let verify = reader.verify.as_ref().is_some_and(|it| *it.get_ref());

@@ -83,9 +83,11 @@ impl Scenario {
     }
 
     fn link_without_events(&self, node: Node, time: Duration) -> Link {
+        let shards = self.membership.all_shards();
+        let row = if shards.contains(&node) { node - shards.start } else { node };
         self.link_entries(node).fold(Link::default(), |earlier, entry| {
             let has_rates = entry.up_mbps.or(entry.down_mbps).is_some();
-            entry.trace.at(node, time).unwrap_or(Link {
+            entry.trace.at(row, time).unwrap_or(Link {
                 up_mbps: entry.up_mbps.or(earlier.up_mbps),
                 down_mbps: entry.down_mbps.or(earlier.down_mbps),
                 extra_delay: if has_rates { Duration::ZERO } else { earlier.extra_delay },

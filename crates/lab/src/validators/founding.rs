@@ -59,11 +59,11 @@ pub fn found(
         client: format!("{scheme}://{}", links.address(Route { from: Dialer::DirectClient, to })),
     };
     let members = &scenario.membership;
-    let [validators, mirrors] =
-        [0..members.seats, scenario.nodes - members.mirrors..scenario.nodes]
-            .map(|nodes| nodes.map(addresses).collect());
+    let [validators, mirrors] = [0..members.seats, members.seats + members.spares..scenario.nodes]
+        .map(|nodes| nodes.map(addresses).collect());
     let dealt = Dealt::new(validators, rules, scenario.rng("keys").random())?;
-    let dealt = dealt.with_mirrors(mirrors).map_err(|(problem, _)| anyhow::anyhow!(problem))?;
+    let dealt = dealt.with_sharded_mirrors(mirrors, members.shards.into());
+    let dealt = dealt.map_err(|(problem, _)| anyhow::anyhow!(problem))?;
     let (charters, mut cluster) = (Charters::new(scenario, &dealt, folder), dealt.cluster.clone());
     for (spare, id) in members.ids().filter(|(node, _)| members.is_spare(*node)) {
         cluster.set_addresses(id, addresses(spare));

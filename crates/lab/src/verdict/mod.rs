@@ -128,6 +128,8 @@ pub struct Conditions {
     pub nodes: u16,
     /// How many mirrors ran beside them.
     pub mirrors: u16,
+    /// How many shards those had in all.
+    pub shards: u16,
     /// The length of the load.
     pub seconds: f64,
     /// The scenario's seed.
@@ -281,7 +283,8 @@ fn conditions(run: &Run, setting: &Setting) -> Conditions {
     let machines = || run.records().iter().map(|record| &record.outside.machine);
     let distinct = |names: BTreeSet<&str>| Vec::from_iter(names).join(", ");
     Conditions {
-        nodes: setting.nodes - setting.spares - setting.mirrors,
+        nodes: setting.nodes - setting.spares - setting.mirrors - setting.shards,
+        shards: setting.shards,
         mirrors: setting.mirrors,
         seconds: setting.seconds,
         seed: setting.seed,

@@ -8,13 +8,13 @@ use super::{json, log_at, slot_of};
 use crate::harness::{Cluster, Process, get, until};
 
 /// Drafts a charter with these `changes`, as `next.charter`.
-fn draft(cluster: &Cluster, changes: &[&str]) {
+pub(super) fn draft(cluster: &Cluster, changes: &[&str]) {
     let text = cluster.ok(&[&["charter", "draft"], changes].concat());
     fs::write(cluster.path("next.charter"), text).unwrap();
 }
 
 /// Passes `next.charter`, and waits until every validator votes in its epoch.
-fn pass(cluster: &Cluster) {
+pub(super) fn pass(cluster: &Cluster) {
     let _ = fs::remove_dir_all(cluster.path("approvals"));
     for node in 0..4 {
         cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(node)]);
@@ -27,7 +27,7 @@ fn pass(cluster: &Cluster) {
     }
 }
 
-fn rotate(cluster: &Cluster, node: usize) {
+pub(super) fn rotate(cluster: &Cluster, node: usize) {
     let member = cluster.ok(&["charter", "rotate", "--config", &cluster.config(node)]);
     draft(cluster, &["--seat", &format!("{node}={}", member.trim())]);
     pass(cluster);

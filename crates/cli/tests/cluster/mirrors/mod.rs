@@ -1,4 +1,4 @@
-//! Mirrors as processes, beside validators that only vote (rules U1 to U7).
+//! Mirrors as processes, beside validators that only vote (rules U1 to U8).
 
 mod charters;
 mod old_logs;
@@ -6,6 +6,7 @@ mod outages;
 mod payees;
 mod refusals;
 mod serving;
+mod shards;
 
 use serde_json::Value;
 

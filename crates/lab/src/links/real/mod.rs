@@ -86,8 +86,10 @@ pub fn check(scenario: &Scenario, machine: Machine) -> anyhow::Result<()> {
 /// The machine for clients that must cross the link of `home`.
 pub fn neighbour(scenario: &Scenario, home: Node) -> Node {
     let region = |node| scenario.network.as_ref().map(|network| network.region_of(node));
-    let mut others = (1..scenario.nodes).map(|step| (home + step) % scenario.nodes);
-    others.find(|other| region(*other) == region(home)).unwrap_or((home + 1) % scenario.nodes)
+    // A payee on a shard's machine would reach that shard past both links.
+    let nodes = scenario.membership.all_shards().start;
+    let mut others = (1..nodes).map(|step| (home + step) % nodes);
+    others.find(|other| region(*other) == region(home)).unwrap_or((home + 1) % nodes)
 }
 
 impl Real {
