@@ -1,8 +1,10 @@
 //! Working off the [shares](crate::share) that the validator owes (rule S7).
 //!
 //! Each owed slot is on the list of losses, and leaves it only when a share has been read from where it
-//! will stay. Maintenance goes through the oldest of them. Those that neither the whole log, the chunk store
-//! nor the archive makes up for are *wanted*. Retrieval fetches them, and they go to the archive in packs.
+//! will stay. Maintenance goes through the newest of them: those are the likeliest to be
+//! asked for, and their blocks are the first to be back. Those that neither the whole log, the chunk
+//! store nor the archive makes up for are *wanted*. Retrieval fetches them, and they go to the
+//! archive in packs.
 
 use std::{ops::Range, sync::Arc};
 
@@ -73,7 +75,7 @@ impl Store {
         self.packs.catalogue.save().map(|_| true)
     }
 
-    /// Takes the oldest owed slots off the list if their shares are there, and says whether there were
+    /// Takes the newest owed slots off the list if their shares are there, and says whether there were
     /// any. The others are wanted.
     pub(crate) fn review_owed_shares(&self) -> Result<bool> {
         // This comes first, since the log can grow over blocks that the search has found missing.
@@ -94,8 +96,11 @@ impl Store {
         let looks_again = state.steps_since_look == 0;
         drop(state);
 
+        // A slot that no block has given out yet must not hold up the older ones.
+        let end = self.blocks().newest()?.map_or(Slot(0), |it| it.block.end_slot()).max(retrieved);
         lists.iter().try_fold(false, |struck_any, owed| {
-            Ok(self.review(owed.iter().cloned().flatten().map(Slot), looks_again)? || struck_any)
+            let newest_first = owed.iter().flat_map(|run| run.start..run.end.min(end.0)).rev();
+            Ok(self.review(newest_first.map(Slot), looks_again)? || struck_any)
         })
     }
 

@@ -1,6 +1,6 @@
 //! A newcomer copies its seat's shares from its leaver (rule H15), and everybody may need those of a removed seat (rule H12).
 //!
-//! Retrieval rebuilds them meanwhile, oldest first, at k times the bytes, and each share is taken from whichever is
+//! Retrieval rebuilds them meanwhile, newest first, at k times the bytes, and each share is taken from whichever is
 //! quicker. The leaver is not trusted: a chunk counts only with both paths.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ use crate::reading::Inlet;
 /// The mesh does not pace a call. So each asks for what the downlink has left for this long, and one is made in that time.
 const ROUND: Duration = Duration::from_millis(250);
 const LEAST_BYTES: f64 = 64e3;
-/// For how long the oldest owed share must have stayed the same before removed seats are asked.
+/// For how long the newest owed share must have stayed the same before removed seats are asked.
 const STANDSTILL: Duration = Duration::from_secs(1);
 /// The pause after a call has failed, which doubles up to the second figure. The leaver may be gone for good.
 const PAUSES: (Duration, Duration) = (ROUND, Duration::from_secs(10));
@@ -38,7 +38,6 @@ pub(super) async fn run(epochs: Arc<Epochs>, store: Weak<Store>) -> Option<()> {
         let mut wanted = store.upgrade()?.shares_to_inherit();
         asked.retain(|slot| wanted.binary_search_by_key(slot, |it| it.0).is_ok());
         wanted.retain(|(slot, _)| !asked.contains(slot));
-        wanted.reverse();
         if wanted.is_empty() && asked_at.elapsed() >= PAUSES.1 {
             // A read may have failed there, or it may have been inheriting too.
             asked.clear();
@@ -66,7 +65,7 @@ pub(super) async fn ask_removed_seats(
     store: Weak<Store>,
     reading: Inlet,
 ) -> Option<()> {
-    let (mut oldest, mut calls) = (None, BTreeMap::<_, JoinHandle<_>>::new());
+    let (mut newest, mut calls) = (None, BTreeMap::<_, JoinHandle<_>>::new());
     loop {
         sleep(STANDSTILL).await;
         let (known, store) = (epochs.known(), store.upgrade()?);
@@ -75,9 +74,9 @@ pub(super) async fn ask_removed_seats(
         if leavers.is_empty() {
             continue;
         }
-        let wanted = Arc::new(store.shares_to_inherit());
+        let wanted = Arc::new(Vec::from_iter(store.shares_to_inherit().into_iter().rev()));
         let first = wanted.first().map(|(slot, _)| *slot);
-        if std::mem::replace(&mut oldest, first) != first || first.is_none() {
+        if std::mem::replace(&mut newest, first) != first || first.is_none() {
             continue;
         }
         let bytes = epochs.mesh.download_budget() * ROUND.as_secs_f64() / leavers.len() as f64;

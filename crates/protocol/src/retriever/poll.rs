@@ -203,6 +203,8 @@ impl Retriever {
         {
             batches.extend(self.buffer.recall_share(slot, storage).map(|header| (slot, header)));
         }
+        // They are named from the newest on, and the policy takes them rising.
+        batches.reverse();
         self.policy.want_recalled(now, &batches);
     }
 

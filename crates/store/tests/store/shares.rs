@@ -380,3 +380,19 @@ fn a_spilled_chunk_whose_row_path_was_taken_away_is_a_loss() {
         assert_eq!(with_forged_pack(&history, &forged).fsck().lost_shares, [Slot(0)..Slot(1)]);
     }
 }
+
+#[test]
+fn the_newest_shares_are_restored_first_and_wait_for_no_older_block() {
+    let (machine, history) = (Machine::new(settings()), History::of(3000, 10));
+    let store = machine.open();
+    store.set_vote_only(true);
+    store.blocks().backfill(&history.blocks[2901..]).unwrap();
+    // The last ten are not ordered yet, as far as it knows.
+    owe_shares(&store, Slot(6010));
+    tidy(&store).unwrap();
+    assert_eq!(wanted_slots(&store), Vec::from_iter((5800..6000).map(Slot)));
+
+    store.blocks().backfill(&history.blocks[1..2901]).unwrap();
+    tidy(&store).unwrap();
+    assert_eq!(wanted_slots(&store), Vec::from_iter((6000 - 4096..6000).map(Slot)));
+}

@@ -189,10 +189,10 @@ impl RetrievalPolicy {
         self.helpers.poll(now, &mut self.sources);
     }
 
-    /// The oldest slot for whose share the batch should be rebuilt. It is named again after the next
+    /// The newest slot for whose share the batch should be rebuilt. It is named again after the next
     /// [`Self::want_shares`].
     pub fn next_to_rebuild(&mut self) -> Option<Slot> {
-        self.helpers.unhelped.pop_first()
+        self.helpers.unhelped.pop_last()
     }
 
     /// Asks every validator for the hash of a block.

@@ -74,10 +74,10 @@ impl Helpers {
         self.asked_in_vain.remove(&peer);
     }
 
-    /// Asks for the oldest slots, while the link and their helpers have room.
+    /// Asks for the newest slots, while the link and their helpers have room.
     pub fn poll(&mut self, now: Duration, sources: &mut Sources) {
         let mut forecasts = Vec::new();
-        while let Some(&slot) = self.unasked.first() {
+        while let Some(&slot) = self.unasked.last() {
             let owed = sources.owed(|question| matches!(question, Question::Shares { .. }));
             let room = ((sources.ahead() as f64 * PART_OF_AHEAD) as usize).saturating_sub(owed);
             // It waits until a good part is free, so that requests are large.
@@ -118,10 +118,10 @@ impl Helpers {
                 || tried.iter().filter(|it| !it.is_mirror()).count() <= self.sizes.newest().f)
     }
 
-    /// Asks `helper` for the oldest slot, and for as many more as it may have and as fit in `room`.
+    /// Asks `helper` for the newest slot, and for as many more as it may have and as fit in `room`.
     fn ask(&mut self, now: Duration, helper: &Forecast, room: usize, sources: &mut Sources) {
         let (mut slots, mut bytes, mut coded) = (Vec::new(), 0, 0);
-        for &slot in self.unasked.iter().filter(|it| self.may_help(helper, **it, sources)) {
+        for &slot in self.unasked.iter().rev().filter(|it| self.may_help(helper, **it, sources)) {
             let header = &self.wanted[&slot].header;
             let weight = share_weight(self.sizes.at(slot), header);
             let is_full =
@@ -132,6 +132,8 @@ impl Helpers {
             slots.push(slot);
             (bytes, coded) = (bytes + weight, coded + header.length as usize);
         }
+        // The helper reads its stores in slot order.
+        slots.reverse();
         for slot in &slots {
             self.unasked.remove(slot);
             self.wanted.entry(*slot).and_modify(|wanted| {
