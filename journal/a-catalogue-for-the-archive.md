@@ -24,7 +24,7 @@ A start asks nothing of the archive. The first read of an old slot takes five re
 | Open pages have fixed names, and are overwritten. | A put that lands late would undo a page under a root that names its new hash. |
 | **The root holds the open pages and volumes.** | Chosen. Only one object ever changes, and every other put can land at any time. |
 
-The root is uploaded with every segment, so a page is closed at 48 KB. By arithmetic the open page then adds 24 KB on average, which is 6% of a validator's pack and 0.15% of a mirror's segment. Each closed volume adds about 55 bytes for good.
+The root is uploaded with every segment, so a page is closed at 48 KB. By arithmetic the open page then adds 24 KB on average, which is 6% of a validator's pack and 0.15% of a mirror's segment. Each closed volume adds about 50 bytes for good.
 
 ### Two roots are united, and neither is chosen
 
@@ -68,6 +68,10 @@ That alone would have been less safe. If a rule of the bucket has deleted packs 
 
 A shard shares the frames, the reads by topic, the packs, the tags and the catalogue with the whole log. It does not share the index. The whole log has a row of 133 bytes for every slot, and recovers by replaying a tree over consecutive slots.
 With one slot in eight to 24, nearly every page of that file would be written at every shard. The rows are also what tells a validator that a slot is owed, and a shard owes nothing. So the shard indexes its disk in memory, and its catalogue has the leaves.
+
+With the archive in a folder on the same disk, one sync for each batch of 1 MB, and a load of 60 to 68 on 32 cores, three runs of 1.4 GB took in 91, 127 and 123 MB a second, of which two thirds went on to the archive.
+A start then took 17 to 80 ms, listing all 1,500 leaves under 2 ms, and reading from the archive ran at 490 to 820 MB a second. A real bucket was not measured.
+A segment of 16 MB takes it twelve requests, one after another, which by arithmetic allows about 27 MB a second at 25 ms a request and 50 MB a second for a put.
 
 ## What is left
 

@@ -12,8 +12,7 @@ use crate::{
     fsck::{inspect, mended},
     losses::Losses,
     openings::{mend_closed_files, mend_marks},
-    safety,
-    upgrade::upgrade,
+    safety, upgrade,
 };
 
 /// Rebuilds a stopped validator's indexes, tree, manifests and catalogue, and then checks it like
@@ -36,18 +35,20 @@ pub fn rebuild(
     let own_frames = own_frames(settings, Some(blocks.clone()), losses.clone());
     let packs =
         Arc::new(Packs::open(archive.clone(), &files, &settings, (losses.clone(), own_frames))?);
-    upgrade(&files, &losses, &packs.catalogue)?;
-    packs.catalogue.require_edition(0)?;
     safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     blocks.rebuild()?;
     WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
     packs.access.claim()?;
-    packs.catalogue.walk_again();
-    while packs.catalogue.walk_on()? {}
-    packs.catalogue.publish()?;
-    packs.catalogue.save()?;
+    // An earlier release may still run on this folder, so only a start takes its lists away.
+    if !upgrade::is_due(&files)? {
+        packs.catalogue.require_edition(0)?;
+        packs.catalogue.walk_again();
+        while packs.catalogue.walk_on()? {}
+        packs.catalogue.publish()?;
+        packs.catalogue.save()?;
+    }
     let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;

@@ -39,6 +39,11 @@ struct Index {
     accounts_for_all: bool,
 }
 
+/// Whether the folder still has the lists of an earlier release.
+pub(crate) fn is_due(files: &Files) -> Result<bool> {
+    Ok(files.read_whole(SPILLED_PACKS)?.is_some() || files.read_whole(SPILLED_INDEX)?.is_some())
+}
+
 pub(crate) fn upgrade(files: &Files, losses: &Losses, catalogue: &Catalogue) -> Result<()> {
     let notes = files.list(FOLDER)?;
     if notes.is_empty() {

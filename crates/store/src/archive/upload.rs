@@ -60,6 +60,9 @@ impl Packs {
             if listed.0 != folder {
                 let names = self.access.list_before_put(&folder)?;
                 listed = (folder.clone(), packs_among(&folder, &names));
+                // While the catalogue cannot be written, the same packs would be put at every try.
+                self.access.probe_reads();
+                self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
             }
             entries.push(self.put_pack(upload, &pack, &listed.1)?);
         }

@@ -48,6 +48,7 @@ struct State {
     late: Vec<(String, Bytes)>,
     /// The object that cannot be read, whatever is put there.
     unreadable: Option<String>,
+    refuses_roots: bool,
 }
 
 impl State {
@@ -102,7 +103,8 @@ impl Bucket {
 impl Archive for Bucket {
     fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
         let mut state = self.state();
-        let fault = state.request();
+        let is_refused = state.refuses_roots && name == ROOT;
+        let fault = state.request().or(is_refused.then_some(Fault::Refused));
         match fault {
             None | Some(Fault::AnswerLost) => drop(state.objects.insert(name.into(), bytes)),
             Some(Fault::Late) => state.late.push((name.into(), bytes)),
@@ -355,6 +357,26 @@ fn a_page_or_root_that_stays_unreadable_hides_no_pack_and_stops_no_upload_for_lo
         entries.push(pack(7).remove(0));
         assert_holds_just(&store, &entries);
     }
+}
+
+#[test]
+fn while_the_root_cannot_be_put_a_segment_stays_and_is_uploaded_only_once() {
+    let site = Site::with(0..2);
+    site.bucket.state().refuses_roots = true;
+    let store = site.open();
+    store.put(0, &pack(2)[..1]).unwrap();
+    let uploaded = || {
+        (0..20).for_each(|_| tidy(&store).unwrap());
+        store.health().uploaded_bytes
+    };
+    let once = uploaded();
+    assert!(once > 0 && uploaded() == once);
+    assert!(!store.needs_archive(Slot(first_slot(2))));
+    assert!(store.health().archive_alarm.unwrap().contains(ROOT));
+
+    site.bucket.state().refuses_roots = false;
+    uploaded();
+    assert!(store.needs_archive(Slot(first_slot(2))) && store.health().archive_alarm.is_none());
 }
 
 #[test]

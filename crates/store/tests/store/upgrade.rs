@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidelog_core::{Slot, codec};
-use tidelog_store::{Disk, MemoryDisk};
+use tidelog_store::{Disk, MemoryDisk, rebuild};
 
 use crate::{
     cue::{BLOCKS, aged, await_the_cue},
@@ -201,6 +201,18 @@ fn the_notes_of_c7995528_still_show_a_lost_pack_wherever_the_power_fails_in_its_
                 break;
             }
         }
+    }
+}
+
+#[test]
+fn a_rebuild_leaves_the_notes_of_c7995528_for_that_release_to_use() {
+    let machine = voter_of_c7995528(&History::of(BLOCKS + 1, 300));
+    let files = machine.files_in("");
+    let Machine { disk, archive, settings } = &machine;
+    assert!(rebuild(disk.clone(), archive.clone(), *settings).unwrap().is_clean());
+    for folder in ["spilled/", "catalogue/", "archive/"] {
+        let before = files.iter().filter(|path| path.starts_with(folder));
+        assert!(before.eq(&machine.files_in(folder)), "it has changed {folder}");
     }
 }
 
