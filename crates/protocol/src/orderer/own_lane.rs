@@ -142,7 +142,7 @@ impl OwnLane<'_> {
             interval: self.policy.advised_interval(&self.cx.env, stream),
             bytes: bytes.min(largest_bytes as usize) as u32,
             count: count.min(largest_count) as u32,
-            bytes_per_s: self.policy.advised_rate(&self.cx.env, stream),
+            bytes_per_s: self.cx.env.own_quota().bytes_per_s,
             is_crowded: false,
             largest_bytes,
             block: self.ledger.head().block.number,

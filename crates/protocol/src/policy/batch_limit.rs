@@ -10,10 +10,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{Batch, Header, Thresholds};
+use tidelog_core::{Batch, Header};
 
 use super::parameters::ordering::batch_limit::*;
-use super::parameters::ordering::batch_timer::QUOTA_SHARE;
 use crate::env::Env;
 use crate::rate_limiter::{RateLimiter, batches_per_s};
 
@@ -85,15 +84,6 @@ impl BatchLimit {
     }
 }
 
-/// The bytes a second that the quota and a `link` of that rate let the lane carry, with a batch in each `interval`.
-pub(super) fn lane_rate(env: &Env, link: f64, interval: Duration) -> f64 {
-    let Thresholds { k, q, .. } = env.thresholds;
-    // Batches of a lane that is short of room are at least this far apart.
-    let offers_per_s = q as f64 / interval.max(BATCH_TIME).as_secs_f64();
-    let for_chunks = (link - offers_per_s * OFFER_FRAME_BYTES).max(LEAST_CHUNK_SHARE * link);
-    (for_chunks * k as f64 / q as f64).min(QUOTA_SHARE * env.own_quota().bytes_per_s as f64)
-}
-
 /// For how long one batch may use up the lane's quota.
 fn quota_seconds(env: &Env) -> f64 {
     let batches_per_s = batches_per_s(env.own_quota(), env.thresholds) as f64;
@@ -113,7 +103,7 @@ fn batch_time(env: &Env) -> Duration {
 
 #[cfg(test)]
 mod tests {
-    use tidelog_core::{Rules, ValidatorId};
+    use tidelog_core::{Rules, Thresholds, ValidatorId};
 
     use super::*;
 

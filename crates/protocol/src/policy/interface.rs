@@ -10,8 +10,8 @@ use tidelog_core::{
 };
 
 use super::ack_schedule::AckSchedule;
-use super::batch_limit::{BatchLimit, lane_rate};
-use super::batch_timer::BatchTimer;
+use super::batch_limit::BatchLimit;
+use super::batch_timer::{BatchTimer, shortest_interval};
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
 use super::early_tips::EarlyTips;
@@ -97,7 +97,6 @@ impl Policy {
         self.offers.uplink = old.offers.uplink;
         self.links.on_epoch(env);
         self.offers.peers.doubt(changed);
-        self.batch_timer.on_epoch(env);
     }
 
     /// There is a new head.
@@ -127,7 +126,6 @@ impl Policy {
         // Whoever does not lead yet has not tested its uplink, so its downlink stands in for that.
         self.links.on_link_rate(env, uplink.min(downlink));
         self.offers.uplink.pace.set_rate(uplink);
-        self.batch_timer.uplink = uplink;
         self.offers.peers.on_downlinks(downlinks);
         self.batch_limit.on_downlinks(env, downlinks);
     }
@@ -177,7 +175,7 @@ impl Policy {
     /// How long a submission may wait for a batch, while `queued` bytes do.
     pub fn longest_wait(&self, env: &Env, queued: usize) -> Duration {
         let full = self.batch_limit.batch_bytes(env, &self.offers.uplink.pace);
-        let others = self.batch_timer.shared_interval(env) * (self.turns.one_in(None) - 1);
+        let others = shortest_interval(env) * self.turns.busy_streams();
         self.batch_timer.longest_wait(env, queued, full) + others
     }
 
@@ -222,14 +220,10 @@ impl Policy {
     pub fn on_sealed(&mut self, env: &Env, turn: Turn, header: &Header) {
         let size = self.batch_limit.turns(env, &self.offers.uplink.pace, header);
         self.batch_timer.on_sealed(env, header);
-        match turn {
-            Turn::Own { .. } => {
-                self.batch_limit.on_sealed();
-                self.turns.on_sealed(env.now, None, header.length, size);
-            }
-            Turn::Carried(stream) => {
-                self.turns.on_sealed(env.now, Some(stream), header.length, size)
-            }
+        let stream = if let Turn::Carried(stream) = turn { Some(stream) } else { None };
+        self.turns.on_sealed(env.now, stream, header.payer().map(|it| it.part.account), size);
+        if stream.is_none() {
+            self.batch_limit.on_sealed();
         }
     }
 
@@ -238,17 +232,9 @@ impl Policy {
         self.batch_limit.advised(env, &self.offers.uplink.pace)
     }
 
-    /// The bytes a second that `stream` could have of what the lane can carry. A stall does not lower them.
-    pub fn advised_rate(&self, env: &Env, stream: StreamId) -> u64 {
-        let link = self.offers.uplink.rate();
-        let one_in = self.turns.one_in(Some(stream));
-        let rate = lane_rate(env, link, self.advised_interval(env, stream) / one_in);
-        self.turns.rate_for(env.now, Some(stream), rate) as u64
-    }
-
-    /// The time from one turn of `stream` to its next.
+    /// The time between two batches of the account that `stream` has lately brought.
     pub fn advised_interval(&self, env: &Env, stream: StreamId) -> Duration {
-        self.batch_timer.advised(env, &self.links, self.turns.one_in(Some(stream)))
+        self.batch_timer.advised(env, &self.links, self.turns.account(stream))
     }
 }
 

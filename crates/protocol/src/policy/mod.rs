@@ -12,7 +12,7 @@
 //! | --- | --- |
 //! | `links` | nothing: it measures round trips for the others |
 //! | `bursts` | nothing: it tells the mesh what the votes show of the uplink |
-//! | `batch_timer`, `batch_limit` | when to seal a batch, and how large |
+//! | `senders`, `batch_timer`, `batch_limit` | when to seal a batch, and how large |
 //! | `turns` | whose batch that is |
 //! | `ticker` | when the lane ticks |
 //! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
@@ -46,6 +46,7 @@ mod proof_sources;
 mod relays;
 pub(crate) mod retrieval;
 mod roll_call;
+mod senders;
 mod ticker;
 mod tuning;
 mod turns;

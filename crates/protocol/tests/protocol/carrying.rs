@@ -234,7 +234,6 @@ fn busy_clients_and_the_validator_itself_have_equal_shares_however_many_streams_
     // With more bytes the lane would get spare batches, and its interval would change meanwhile.
     (slow.default_quota.batches_per_s, slow.default_quota.bytes_per_s) = (4, 8000);
     let mut solo = Solo::with(slow);
-    let alone = advice(&mut solo, STREAM).interval;
     let streams =
         [(1, 0), (2, 1), (2, 2), (2, 3)].map(|(client, number)| StreamId { client, number });
     for stream in streams {
@@ -248,11 +247,6 @@ fn busy_clients_and_the_validator_itself_have_equal_shares_however_many_streams_
     });
     let share = |of| served.iter().filter(|it| label(it) == of).count();
     assert_eq!([None, Some(0), Some(1), Some(2), Some(3)].map(share), [9, 9, 3, 3, 3]);
-    let advised = [streams[0], streams[1]].map(|it| advice(&mut solo, it).interval);
-    assert_eq!(advised, [3 * alone, 9 * alone]);
-    let rates = [streams[0], streams[1]].map(|it| advice(&mut solo, it).bytes_per_s);
-    // The batches are tiny, so the others leave each stream nearly all of the lane's 7,200 bytes a second.
-    assert!(7000 < rates[1] && rates[1] < rates[0] && rates[0] < 7200, "{rates:?}");
 }
 
 #[test]

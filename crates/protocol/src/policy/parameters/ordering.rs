@@ -41,16 +41,25 @@ pub mod links {
     pub const LONGEST_DELAY: Duration = ms(5000);
 }
 
+pub mod senders {
+    use super::{Duration, ms};
+
+    /// However light a sender is, it gets this much of an even share of the cluster's batches.
+    pub const LEAST_SHARE: f64 = 0.75;
+    /// A sender counts as busy for this long after a block took a batch of it, and its load is averaged over as long.
+    pub const MEMORY: Duration = ms(2000);
+    /// No more time counts between two blocks, or one small block after a pause would make everybody speed up.
+    pub const LONGEST_STEP: Duration = ms(250);
+}
+
 pub mod batch_timer {
     use super::{Duration, ms};
 
-    /// All busy lanes together aim at this many batches a second.
+    /// All busy senders together aim at this many batches a second.
     pub const CLUSTER_BATCHES_PER_S: u32 = 280;
-    /// However light a lane is, it gets this much of an even share of those.
-    pub const LEAST_SHARE: f64 = 0.75;
-    /// A lane uses spare batches only as far as their offers' frames take less than this share of its uplink.
-    pub const FRAMES_SHARE: f64 = 0.25;
-    /// A lane counts as busy for this long after a block took a batch from it.
+    /// No account is advised a shorter interval, unless the validators are near and one lane could keep up.
+    pub const ACCOUNT_INTERVAL: Duration = ms(50);
+    /// A client counts as busy for this long after its last batch was sealed.
     pub const BUSY: Duration = ms(2000);
     /// With this many bytes waiting, in all and for each chunk, a third of the interval is enough.
     pub const HEAVY_BATCH_BYTES: usize = 256_000;
@@ -59,7 +68,7 @@ pub mod batch_timer {
     pub const ORDERED_WITHIN: Duration = ms(2500);
     /// However late the order is, a lane seals a batch this often.
     pub const LONGEST_INTERVAL: Duration = ms(4000);
-    /// Senders are advised intervals this much longer than the lane needs, or a queue of their batches would never drain.
+    /// A lane keeps up with an interval this much longer than its quota's. With less, a queue would never drain.
     pub const ADVICE_SLACK: f64 = 1.15;
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
@@ -96,8 +105,6 @@ pub mod batch_limit {
     pub const BATCH_TIME_EACH: Duration = ms(5);
     /// About what an offer costs the link besides its chunk: header, signatures, paths and packets.
     pub const OFFER_FRAME_BYTES: f64 = 1000.0;
-    /// However thin the link, batches grow until their chunks are this share of what is sent.
-    pub const LEAST_CHUNK_SHARE: f64 = 0.25;
 }
 
 pub mod offers {
