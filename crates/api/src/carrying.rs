@@ -54,7 +54,6 @@ impl From<core::DropReason> for DropReason {
             core::DropReason::TooLarge => Self::TooLarge,
             core::DropReason::Unavailable => Self::Unavailable,
             core::DropReason::Void => Self::Void,
-            core::DropReason::Behind => Self::Behind,
             core::DropReason::Ahead(_) => Self::Ahead,
         }
     }
@@ -67,7 +66,6 @@ impl Dropped {
             DropReason::TooLarge => core::DropReason::TooLarge,
             DropReason::Unavailable => core::DropReason::Unavailable,
             DropReason::Void => core::DropReason::Void,
-            DropReason::Behind => core::DropReason::Behind,
             DropReason::Ahead => core::DropReason::Ahead(crate::time::timestamp(self.clock_ms)?),
         })
     }
@@ -80,10 +78,8 @@ impl From<CarryEvent> for CarryResponse {
                 interval_us: advice.interval.as_micros().try_into().unwrap_or(u32::MAX),
                 bytes: advice.bytes,
                 count: advice.count,
-                bytes_per_s: advice.bytes_per_s,
                 largest_bytes: advice.largest_bytes,
-                block: advice.block.0,
-                crowded: advice.is_crowded,
+                gives_notice: advice.gives_notice,
             }),
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
@@ -109,10 +105,8 @@ impl CarryResponse {
                 interval: Duration::from_micros(advice.interval_us.into()),
                 bytes: advice.bytes,
                 count: advice.count,
-                bytes_per_s: advice.bytes_per_s,
                 largest_bytes: advice.largest_bytes,
-                block: core::BlockNumber(advice.block),
-                is_crowded: advice.crowded,
+                gives_notice: advice.gives_notice,
             }),
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),

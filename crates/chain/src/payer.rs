@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Beat, CarryEvent, Digest, PayerSigner, SealError, SignedBatch, Term, Timestamp, ValidatorId,
-    Verifier, ViewKeyring,
+    Beat, CarryEvent, Counting, Digest, PayerHeader, PayerSigner, Room, SealError, SignedBatch,
+    Term, Timestamp, ValidatorId, Verifier, ViewKeyring,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
@@ -104,7 +104,6 @@ pub struct Payer {
     /// Whether it is the writer by a batch that has counted since its start.
     has_written: bool,
     back_off: BackOff,
-    yields_until: Duration,
     is_asked_to_write: bool,
     /// Whether a validator has let it download a batch.
     may_read: bool,
@@ -129,7 +128,7 @@ impl Payer {
         let mut payer = Self {
             reader: Reader::new(cluster.clone(), signer.account(), horizon),
             writer: Writer::new(cluster, signer, view_keys, tip, backlog),
-            carriers: Carriers::new(now, network.home()),
+            carriers: Carriers::default(),
             polls: Polls::new(network.home()),
             questions: Questions::new(),
             resigning: Resigning::default(),
@@ -147,7 +146,6 @@ impl Payer {
             has_surveyed: tip.is_some(),
             has_written: false,
             back_off: BackOff::default(),
-            yields_until: Duration::ZERO,
             is_asked_to_write: false,
             may_read: false,
             room: u64::MAX,
@@ -230,7 +228,6 @@ impl Payer {
     pub fn handle_home(&mut self, now: Duration, home: ValidatorId) {
         self.handle_timeout(now);
         self.network.set_home(home);
-        self.carriers.prefer(self.network.home());
     }
 
     /// Tells it that the newest charter lacks its key. It goes on reading the chain.
@@ -253,18 +250,20 @@ impl Payer {
         self.writer.resize(cluster);
         self.network.set_validators(validators);
         // Every stream names its batches by the former code.
-        self.hang_up();
-        self.carriers.start_afresh(now, self.network.home());
+        self.carriers.start_afresh(&mut self.network);
     }
 
     /// Takes news of a stream of batches.
     pub fn handle_event(&mut self, now: Duration, call: CallId, event: CarryEvent) {
         self.handle_timeout(now);
         self.has_heard = true;
-        if self.carriers.hear(now, self.clock, &mut self.network, call, &event)
+        if let Some(validator) =
+            self.carriers.hear(now, self.clock, &mut self.network, call, &event)
             && let CarryEvent::Ordered(_, proof) = event
+            && self.reader.prove(self.writer.tip(), *proof, None)
         {
-            self.reader.prove(self.writer.tip(), *proof, None);
+            self.questions.suggest(validator);
+            self.polls.suggest(validator);
         }
     }
 
@@ -298,7 +297,7 @@ impl Payer {
     /// Notes that a call has ended with no answer, or with one that did not verify.
     pub fn handle_failure(&mut self, now: Duration, call: CallId) {
         self.handle_timeout(now);
-        self.carriers.fail(now, &mut self.network, call);
+        self.carriers.note_broken(now, &mut self.network, call);
         self.polls.fail(now, &mut self.network, call);
         if self.questions.fail(now, &mut self.network, call) {
             self.reader.forget_list();
@@ -320,6 +319,7 @@ impl Payer {
             self.read();
             self.wake_resting();
             self.write();
+            self.ask();
             self.poll();
         }
         self.to_store.pop_front().or_else(|| self.network.next_action().map(Output::Act))
@@ -329,14 +329,17 @@ impl Payer {
     pub fn poll_timeout(&self) -> Option<Duration> {
         let overdue = self.oldest_signed_payment().and_then(|it| self.pending().taken_at(it));
 
-        let own = [self.yields_until]
-            .into_iter()
+        let own = self
+            .back_off
+            .timeouts()
             .chain(overdue.zip(self.deadline).map(|(at, it)| at.saturating_add(it)));
         let all = own
             .chain(self.network.timeouts())
             .chain(self.polls.timeouts())
             .chain(self.resigning.timeout())
             .chain(self.questions.timeouts());
+        // Its running time must not fall behind while it has nothing else to do.
+        let all = all.chain([self.now + LONGEST_STEP / 2]);
         all.chain(self.carriers.timeouts(self.unsigned())).filter(|at| *at > self.now).min()
     }
 
@@ -346,7 +349,7 @@ impl Payer {
             Role::CutOff
         } else if self.is_starting || !self.reader.horizon.is_reached(self.running_time) {
             Role::Starting
-        } else if self.now < self.yields_until {
+        } else if self.back_off.yields(self.now) {
             Role::Yielding
         } else if self.writer.is_writer() {
             Role::Writer
@@ -440,14 +443,19 @@ impl Payer {
         self.polls.read_at()
     }
 
-    /// The validator that carries its batches.
+    /// The validator that it has last sent a batch.
     pub fn carrier(&self) -> Option<ValidatorId> {
         self.carriers.carrier()
     }
 
-    /// How often it has left one.
-    pub fn moves(&self) -> u64 {
-        self.carriers.moves()
+    /// How many validators have its unanswered batches.
+    pub fn carriers(&self) -> usize {
+        self.carriers.in_use()
+    }
+
+    /// How often it has sent a batch again, because that was late, dropped or stale (rule X23).
+    pub fn hedges(&self) -> u64 {
+        self.carriers.hedges()
     }
 
     /// The newest that it has proof of.
@@ -519,28 +527,38 @@ impl Payer {
             }
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
             if self.has_written {
-                self.yields_until = Duration::ZERO;
-                if !link.keys.is_empty() {
-                    self.back_off.on_paid();
+                self.back_off.on_written(!link.keys.is_empty());
+            } else {
+                if had_written {
+                    let random = self.network.random(self.now);
+                    self.back_off.on_lost(self.now, self.carriers.quickest_save(), random);
                 }
-            } else if had_written {
-                let (save, random) = (self.carriers.usual_save(), self.network.random(self.now));
-                self.yields_until = self.back_off.on_lost(self.now, save, random);
-            }
-            if !link.keys.is_empty() && self.now < self.yields_until {
-                self.yields_until = self.back_off.after_others_payment(self.now);
+                self.back_off.on_others_batch(self.now, !link.keys.is_empty());
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
+        }
+        if let Some(polled_at) = self.polled_at().filter(|_| self.reader.is_idle()) {
+            self.back_off.on_read(polled_at);
         }
         self.is_starting &= self.tip().is_none() || !self.reader.is_idle();
         if self.reader.is_idle() && !self.is_starting && self.lacks_earlier_for().is_some() {
             self.writer.withdraw_unsigned();
+        }
+    }
+
+    /// Asks for the batches and the proofs that are missing.
+    fn ask(&mut self) {
+        if !self.has_surveyed {
+            return;
         }
         if self.questions.expire(self.now, &mut self.network) {
             self.reader.forget_list();
         }
         let is_own = |it: &_| self.writer.has_signed(it);
         let mut wanted = self.reader.questions(self.writer.tip(), is_own, self.questions.width());
+        if self.carriers.awaits_proofs_until() > Some(self.now) {
+            wanted.clear();
+        }
         wanted.retain(|it| self.room > 0 || !matches!(it, Question::Batch(_)));
         wanted.extend(self.trial());
         self.questions.advance(self.now, &mut self.network, &wanted);
@@ -576,7 +594,7 @@ impl Payer {
     /// Signs and sends what is due.
     fn write(&mut self) {
         if self.writer.is_struck_off() {
-            return self.hang_up();
+            return self.carriers.hang_up(&mut self.network);
         }
         self.carry();
         let term = self.term();
@@ -585,7 +603,8 @@ impl Payer {
             self.writer.take_over(term, self.network.random(self.now));
         } else if self.writer.may_sign()
             && self.can_pay()
-            && let Some((bytes, count)) = self.carriers.room(self.now, &self.outstanding())
+            && let Some(unsigned) = self.unsigned()
+            && let Some((bytes, count)) = self.carriers.choose(self.now, &self.network, &unsigned)
         {
             let first = self.writer.first_unsigned();
             let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
@@ -596,15 +615,11 @@ impl Payer {
                 overdue.unwrap_or(0),
             );
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
-            self.carriers.note_signed(self.now);
         } else if self.owes_idle_time() {
             let signing = self.writer.sign_idle_time(self.running_time, self.clock);
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         }
         self.carry();
-        if !self.writer.is_writer() && self.writer.unanswered().is_empty() {
-            self.carriers.stand_by(&mut self.network);
-        }
     }
 
     /// It needs no timeout for that, since it polls twice a second while it is idle.
@@ -622,15 +637,14 @@ impl Payer {
             && self.writer.lack().is_none()
     }
 
-    fn hang_up(&mut self) {
-        let nothing = Outstanding { batches: Vec::new(), takeover: None, unsigned: None };
-        self.carriers.advance(self.now, &mut self.network, &nothing, None);
-        self.carriers.stand_by(&mut self.network);
-    }
-
     fn carry(&mut self) {
-        let outstanding = outstanding(&self.writer, &self.reader, self.unsigned());
-        self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
+        let outstanding = outstanding(&self.writer, &self.reader);
+        let may_write = self.writer.is_writer() || self.writer.takeover().is_some();
+        if may_write || !outstanding.batches.is_empty() {
+            self.carriers.advance(self.now, &mut self.network, &outstanding, self.polls.read_at());
+        } else {
+            self.carriers.hang_up(&mut self.network);
+        }
     }
 
     fn wants_takeover(&mut self) -> bool {
@@ -655,7 +669,7 @@ impl Payer {
         // An outbox begins the chain, since its keys age with that.
         let must_begin =
             self.polled_at().is_some() && self.term().is_none() && self.reader.horizon.has_outbox();
-        (self.is_asked_to_write || has_keys || must_begin) && self.yields_until <= self.now
+        (self.is_asked_to_write || has_keys || must_begin) && !self.back_off.yields(self.now)
     }
 
     /// A payment that reaches no validator even by itself, while smaller ones wait behind it (rule X8).
@@ -679,7 +693,8 @@ impl Payer {
         if self.reader.is_idle() || self.room == 0 || !self.has_surveyed {
             let query = self.reader.poll(self.tip());
             let is_idle = self.unanswered() == 0 || self.writer.is_struck_off();
-            let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at);
+            let quiet_at = self.back_off.quiet_at().filter(|at| *at <= self.now);
+            let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at).max(quiet_at);
             self.polls.advance(self.now, &mut self.network, query, is_idle, failure_at);
         }
     }
@@ -696,30 +711,30 @@ impl Payer {
             mean_bytes: pending.mean_bytes()?,
         })
     }
-
-    fn outstanding(&self) -> Outstanding<'_> {
-        outstanding(&self.writer, &self.reader, self.unsigned())
-    }
 }
 
-fn outstanding<'a>(
-    writer: &'a Writer,
-    reader: &Reader,
-    unsigned: Option<Unsigned>,
-) -> Outstanding<'a> {
-    let batches = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
-    // Once a batch's place is taken, or its term has ended, sending it again is of no use.
-    let batches = batches.filter(|(_, SignedBatch { header, .. })| {
-        !writer.is_outdated()
-            && !reader.has_successor_of(&header.part.previous)
-            && reader.newest().is_none_or(|it| it.header.part.term <= header.part.term)
-    });
-    let is_open = |(_, own): &&(_, SignedBatch)| {
-        reader.newest().is_none_or(|it| it.header.part.term < own.header.part.term)
-    };
-    Outstanding {
-        batches: batches.collect(),
-        takeover: writer.takeover().filter(is_open),
-        unsigned,
+fn outstanding<'a>(writer: &'a Writer, reader: &Reader) -> Outstanding<'a> {
+    let (newest, room) = (reader.newest(), Room::of(&Counting::of(&*reader.cluster)));
+    let term = newest.map(|it| it.header.part.term);
+    if let Some((digest, takeover)) = writer.takeover()
+        && term < Some(takeover.header.part.term)
+    {
+        return Outstanding {
+            batches: vec![(*digest, takeover)],
+            is_takeover: true,
+            counted: 0,
+            room,
+        };
     }
+    // Once a batch's place is taken, or its term has ended, sending it again is of no use.
+    let is_open = |SignedBatch { header, .. }: &SignedBatch| {
+        !reader.has_successor_of(&header.part.previous) && term <= Some(header.part.term)
+    };
+    let all = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
+    let is_outdated = writer.is_outdated();
+    let batches = Vec::from_iter(all.filter(|(_, it)| !is_outdated && is_open(it)));
+    let height = |header: &PayerHeader| header.part.context.map(|it| it.height);
+    let proven = newest.filter(|it| writer.has_signed(it)).and_then(|it| height(&it.header));
+    let counted = batches.iter().take_while(|(_, it)| height(&it.header) < proven).count();
+    Outstanding { batches, is_takeover: false, counted, room }
 }

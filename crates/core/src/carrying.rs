@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{BlockNumber, Digest, OrderProof};
+use crate::{Digest, OrderProof};
 
 /// News of one stream of signed batches. A batch is named by its [`digest`](crate::PayerHeader::digest).
 ///
@@ -27,24 +27,19 @@ pub enum CarryEvent {
     Dropped(Digest, DropReason),
 }
 
-/// How often a client's turn comes, and how much it should send for each.
+/// How often an account should sign a batch, and how large one should be in this lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Advice {
-    /// The time between two of its batches, if the lane is shared equally among its busy clients.
+    /// The time between two batches of the stream's account, over all the lanes that it uses.
     pub interval: Duration,
     /// The bytes that a batch should have at most. A larger one is taken too, and uses up more turns.
     pub bytes: u32,
     /// The same for its number of transactions.
     pub count: u32,
-    /// The bytes a second that the stream could have: its share of the lane, or all that others leave. Full batches at each turn may be more.
-    /// It is 0 only as a notice that a handover will end or pause the lane.
-    pub bytes_per_s: u64,
-    /// Whether the lane nearly fills its link, so that its batches wait longer than they would at one with room.
-    pub is_crowded: bool,
     /// A batch with more bytes than this is dropped.
     pub largest_bytes: u32,
-    /// The validator's newest block, which tells slow ordering from a slow lane.
-    pub block: BlockNumber,
+    /// Whether a handover will soon end or pause the lane (rule H14).
+    pub gives_notice: bool,
 }
 
 /// Why a validator has dropped a signed batch. It may be a lie, so the batch can still be ordered.
@@ -62,9 +57,6 @@ pub enum DropReason {
     /// It was sealed, and the lane has since begun a new generation without it (rule L1).
     #[error("its place in the lane has become void; send it again")]
     Void,
-    /// It was waiting behind a batch that was dropped, without which it would be stale.
-    #[error("an earlier batch of the stream was dropped; send them again in order")]
-    Behind,
     /// Its timestamp is over 5 s ahead of the validator's clock, which shows this time (rule T1).
     #[error("its timestamp is too far ahead of the validator's clock, which shows {0}")]
     Ahead(crate::Timestamp),

@@ -21,7 +21,7 @@ pub struct Metrics {
     pub cancelled: Counter,
     pub expired: Counter,
     pub takeovers: Counter,
-    pub moves: Counter,
+    pub hedges: Counter,
     pub batches_read: Counter,
     pub entries_read: Counter,
     pub halts: Counter,
@@ -40,6 +40,7 @@ pub struct Gauges {
     pub cut_off: Gauge,
     pub behind_seconds: Gauge,
     pub carrier: Gauge,
+    pub carriers: Gauge,
     pub unanswered: Gauge,
     pub pending: Gauge,
     pub pending_bytes: Gauge,
@@ -77,8 +78,10 @@ impl Metrics {
             counter
         };
         let takeovers = counter("takeovers", "Its takeovers that have counted");
-        let moves =
-            counter("moves", "How often it has left the validator that carried its batches");
+        let hedges = counter(
+            "hedges",
+            "Batches that it has sent again, since they were late, dropped or stale",
+        );
         let batches_read =
             counter("batches_read", "Batches of its account that it has read from the log");
         let entries_read = counter("entries_read", "Verified entries sent to applications");
@@ -99,7 +102,7 @@ impl Metrics {
             cancelled: settled("cancelled"),
             expired: settled("expired"),
             takeovers,
-            moves,
+            hedges,
             batches_read,
             entries_read,
             halts,
@@ -136,7 +139,8 @@ impl Gauges {
                 "behind_seconds",
                 "For how long it has had batches of its account to read",
             ),
-            carrier: gauge("carrier", "The validator that carries its batches, or -1"),
+            carrier: gauge("carrier", "The validator that it has last sent a batch, or -1"),
+            carriers: gauge("carriers", "The validators that have its unanswered batches"),
             unanswered: gauge("unanswered_batches", "Its batches that may still count"),
             pending: gauge("pending", "Payments without an outcome"),
             pending_bytes: gauge("pending_bytes", "Their memory"),

@@ -1,15 +1,19 @@
 //! How long a copy that has lost the chain leaves it to the others (rule X8).
 //!
-//! A takeover kills the writer's unanswered batches. So where a save takes longer than the wait, copies with
-//! pending keys would take turns for ever and pay nothing. Each further term without a payment doubles it,
-//! and at once to the time of two saves, since several copies would need minutes to get there one step at a time.
-//! Once another copy has paid and then rests for the usual wait, the long one has served its purpose.
+//! A takeover kills the writer's unanswered batches. So where a save takes longer than the wait,
+//! copies with pending keys would take turns for ever and pay nothing. Each further term without a
+//! payment doubles it, and at once to the time of two saves, since several copies would need
+//! minutes to get there one step at a time. Once another copy has paid and then rests for the usual
+//! wait, the long one has served its purpose.
+//!
+//! The other copy may have died just after its takeover. So a first or second wait also ends once a
+//! poll shows that the chain has been **quiet** for two saves.
 
 use std::time::Duration;
 
 use tidelog_core::Digest;
 
-use super::parameters::{BACK_OFF, BACK_OFF_SPREAD, MOST_DOUBLINGS};
+use super::parameters::{BACK_OFF, BACK_OFF_SPREAD, COMES_BACK_WITHIN, MOST_DOUBLINGS, QUIET};
 
 #[derive(Clone, Debug, Default)]
 pub struct BackOff {
@@ -17,30 +21,75 @@ pub struct BackOff {
     losses: u32,
     /// Whether one has counted since it last lost the chain.
     has_paid: bool,
+    /// In how many terms in a row the others have paid nothing, and when the last of those began.
+    barren_terms: (u32, Duration),
     /// Its last wait, before any doubling.
     usual: Duration,
-    /// When that wait ends at the latest.
+    /// When that wait ends at the latest, and when as things stand.
+    longest_until: Duration,
     until: Duration,
+    /// For how long the chain must be quiet to end it sooner, and since when it has been.
+    quiet: Option<(Duration, Duration)>,
 }
 
 impl BackOff {
-    pub fn on_paid(&mut self) {
-        (self.losses, self.has_paid) = (0, true);
+    /// Notes that a batch of this copy has counted, which perhaps `pays`.
+    pub fn on_written(&mut self, pays: bool) {
+        (self.until, self.quiet) = (Duration::ZERO, None);
+        if pays {
+            (self.losses, self.has_paid) = (0, true);
+        }
     }
 
-    /// Until when to wait, if another copy has paid `now`.
-    pub fn after_others_payment(&self, now: Duration) -> Duration {
-        self.until.min(now + self.usual)
-    }
-
-    /// Until when to wait, `now` that it has lost the chain. A `save` has lately taken at least so long.
-    pub fn on_lost(&mut self, now: Duration, save: Duration, random: Digest) -> Duration {
+    /// Notes that it has lost the chain `now`. A `save` has lately taken at least so long.
+    pub fn on_lost(&mut self, now: Duration, save: Duration, random: Digest) {
         let usual = BACK_OFF + BACK_OFF_SPREAD.mul_f64(f64::from(random.0[0]) / 256.0);
         let is_enough = |doublings: &u32| self.has_paid || BACK_OFF * (1 << doublings) / 2 >= save;
         let doublings = (self.losses..MOST_DOUBLINGS).find(is_enough).unwrap_or(MOST_DOUBLINGS);
-        let until = now + usual * (1 << doublings);
-        *self = Self { losses: doublings + 1, has_paid: false, usual, until };
-        until
+        let (barren, since) = self.barren_terms;
+        // A copy that keeps coming back without having paid is slow, and not dead.
+        let barren = if now < since + COMES_BACK_WITHIN { barren.min(MOST_DOUBLINGS) } else { 0 };
+        let (quiet, until) = (QUIET.max(2 * save), now + usual * (1 << doublings));
+        *self = Self {
+            losses: doublings + 1,
+            has_paid: false,
+            barren_terms: (barren + 1, now),
+            usual,
+            longest_until: until,
+            until,
+            quiet: (doublings <= 1).then(|| (quiet * (1 << barren), now)),
+        };
+    }
+
+    /// Notes that a batch of another copy has counted, which perhaps `pays`.
+    pub fn on_others_batch(&mut self, now: Duration, pays: bool) {
+        self.quiet = self.quiet.map(|(needed, _)| (needed, now));
+        if pays {
+            self.barren_terms.0 = 0;
+        }
+        if pays && self.yields(now) {
+            self.until = self.longest_until.min(now + self.usual);
+        }
+    }
+
+    /// Notes that it has read all that a poll has shown which began at `polled_at`.
+    pub fn on_read(&mut self, polled_at: Duration) {
+        if self.quiet_at().is_some_and(|at| at <= polled_at) {
+            (self.until, self.quiet) = (Duration::ZERO, None);
+        }
+    }
+
+    pub fn yields(&self, now: Duration) -> bool {
+        now < self.until
+    }
+
+    /// From when a poll that shows nothing new ends the wait.
+    pub fn quiet_at(&self) -> Option<Duration> {
+        self.quiet.map(|(needed, since)| since + needed).filter(|at| *at < self.until)
+    }
+
+    pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
+        self.quiet_at().into_iter().chain([self.until])
     }
 }
 
@@ -49,7 +98,8 @@ mod tests {
     use super::*;
 
     fn wait(back_off: &mut BackOff, save_s: u64) -> u64 {
-        back_off.on_lost(Duration::ZERO, Duration::from_secs(save_s), Digest::ZERO).as_secs()
+        back_off.on_lost(Duration::ZERO, Duration::from_secs(save_s), Digest::ZERO);
+        back_off.until.as_secs()
     }
 
     #[test]
@@ -57,7 +107,7 @@ mod tests {
         let (mut quick, mut slow) = (BackOff::default(), BackOff::default());
         assert_eq!([(); 6].map(|()| wait(&mut quick, 1)), [5, 10, 20, 40, 80, 80]);
         assert_eq!([(); 3].map(|()| wait(&mut slow, 15)), [40, 80, 80]);
-        slow.on_paid();
+        slow.on_written(true);
         assert_eq!([(); 2].map(|()| wait(&mut slow, 15)), [5, 40]);
     }
 }

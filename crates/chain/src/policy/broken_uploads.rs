@@ -13,21 +13,18 @@ pub struct BrokenUploads {
     /// The batch whose upload has broken last, and how often in a row.
     batch: Option<Digest>,
     breaks: u32,
-    is_repeated: bool,
     /// The most that a batch should have, and until when.
     limit: Option<(usize, Duration)>,
 }
 
 impl BrokenUploads {
-    /// Notes that the upload of a `batch` of so many `bytes` has broken, and says whether to pack it afresh. A stream
-    /// that was never answered shows only an outage.
-    pub fn note(&mut self, now: Duration, batch: Digest, bytes: usize, is_answered: bool) -> bool {
+    /// Notes that the upload of a `batch` of so many `bytes` has broken, and says whether to pack it afresh.
+    pub fn note(&mut self, now: Duration, batch: Digest, bytes: usize) -> bool {
         if bytes <= LEAST_UPLOAD_BYTES {
             return false;
         }
-        self.is_repeated = self.batch.replace(batch) == Some(batch);
-        self.breaks =
-            if self.is_repeated { self.breaks } else { 0 }.saturating_add(is_answered.into());
+        let is_repeated = self.batch.replace(batch) == Some(batch);
+        self.breaks = if is_repeated { self.breaks.saturating_add(1) } else { 1 };
         // One payment that is over the limit by itself would get no smaller.
         let half = (bytes / 2).max(LEAST_UPLOAD_BYTES);
         let helps = self.keeps_breaking(batch) && half < self.most_bytes(now);
@@ -35,11 +32,6 @@ impl BrokenUploads {
             self.limit = Some((half, now + SMALL_BATCHES_FOR));
         }
         helps
-    }
-
-    /// Whether `batch` should wait until its stream is answered. It could otherwise break that first, and look like an outage.
-    pub fn awaits_answer(&self, batch: Digest) -> bool {
-        self.batch == Some(batch) && self.is_repeated
     }
 
     pub fn keeps_breaking(&self, batch: Digest) -> bool {

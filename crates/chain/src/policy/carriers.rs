@@ -1,111 +1,77 @@
-//! Which validator carries the chain, and when it moves to another (rules X7 and X8).
+//! Gets the unanswered batches ordered, through as many carriers as that takes (rules X22 and X23).
 //!
-//! Unanswered batches go to one *carrier*, in order. The chain moves when that fails or [falls silent](Failover).
+//! ```text
+//!   Pool ────▶ Choice ◀──── Flights ────▶ Hedging
+//!   open       who gets     how far each  when a batch goes
+//!   streams    a batch      sending is    to another too
+//! ```
 //!
-//! A late batch does not show whether its carrier is slow or the whole log. If every gateway moved in a slow log,
-//! the moves would keep it slow. So the batch goes to a *rival* too, and the chain moves only if that proves it first.
-//!
-//! It also moves when a [probe](Probes) finds a better carrier, and after a [notice](Notice). A takeover goes to several validators at once.
+//! This file takes the carriers' news to those parts, and does what they find due. A takeover is a
+//! flight like any other, except that it goes to several carriers at once.
 
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, Digest, DropReason, SignedBatch, Timestamp, ValidatorId};
+use tidelog_core::{CarryEvent, Digest, DropReason, Room, SignedBatch, Timestamp, ValidatorId};
 
-use super::brief_stays::BriefStays;
 use super::broken_uploads::BrokenUploads;
+use super::choosing::{Choice, Unsigned, advised_size};
 use super::clock_reports::ClockReports;
-use super::failover::{Failover, Verdict};
+use super::flights::{Flight, Flights, Sending, Stage};
+use super::hedging::Hedging;
 use super::network::Network;
-use super::notice::Notice;
 use super::parameters::*;
-use super::patience::Patience;
-use super::probes::{Probes, Unsigned};
+use super::pool::Pool;
 use super::stream::Stream;
-use super::survey::Survey;
 use crate::calls::CallId;
 
-/// What has been signed, and is not known to count or to be dead.
+const NO_ROOM: Room = Room { batches: 0, bytes: 0 };
+
+/// What has been signed, and has no proof that it counts or is dead.
 pub struct Outstanding<'a> {
-    /// In the order of the chain.
+    /// In the order of the chain. A takeover is alone.
     pub batches: Vec<(Digest, &'a SignedBatch)>,
-    pub takeover: Option<&'a (Digest, SignedBatch)>,
-    pub unsigned: Option<Unsigned>,
+    pub is_takeover: bool,
+    /// So many of them have counted, as the proof of a later one shows.
+    pub counted: usize,
+    /// What the account may have parked.
+    pub room: Room,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Carriers {
-    carrier: Option<Stream>,
-    /// Who should carry next. Without one, the next in turn does.
-    preferred: Option<ValidatorId>,
-    rival: Option<Stream>,
-    raced_at: Duration,
-    /// How many rivals the oldest batch has had.
-    races: usize,
-    /// Whether a rival has proved one of the carrier's own batches since the carrier last proved any.
-    is_outrun: bool,
-    probes: Probes,
-    survey: Survey,
-    takeover: Option<Spread>,
-    wants_takeover: bool,
-    /// When a carrier last called a batch stale or dropped.
-    failure_at: Option<Duration>,
-    /// How long to wait for a proof.
-    patience: Patience,
-    failover: Failover,
-    notice: Notice,
-    brief_stays: BriefStays,
+    pool: Pool,
+    flights: Flights,
+    hedging: Hedging,
     broken_uploads: BrokenUploads,
     clock_reports: ClockReports,
+    room: Option<Room>,
+    /// Until when it assumes that nothing is parked, since an early batch has just been stale.
+    unparked_until: Duration,
+    wants_takeover: bool,
+    /// When there was last a reason to read the chain.
+    failure_at: Option<Duration>,
     signed_at: Option<Duration>,
-    moves: u64,
+    /// The stream for which the next batch is being signed.
+    chosen: Option<CallId>,
+    /// Who has got the last sending, and since when nobody else has got one.
+    carrier: Option<(ValidatorId, Duration)>,
+    hedges: u64,
 }
 
-/// The streams that carry a takeover, oldest first.
-#[derive(Clone, Debug)]
-struct Spread {
-    digest: Digest,
-    streams: Vec<Stream>,
-    width: usize,
-    widened_at: Duration,
-}
-
+/// What the payer asks.
 impl Carriers {
-    pub fn new(now: Duration, home: ValidatorId) -> Self {
-        Self {
-            carrier: None,
-            preferred: Some(home),
-            rival: None,
-            raced_at: now,
-            races: 0,
-            is_outrun: false,
-            probes: Probes::new(now),
-            survey: Survey::default(),
-            takeover: None,
-            wants_takeover: false,
-            failure_at: None,
-            patience: Patience::new(SAVE_PATIENCE),
-            failover: Failover::new(now),
-            notice: Notice::default(),
-            brief_stays: BriefStays::default(),
-            broken_uploads: BrokenUploads::default(),
-            clock_reports: ClockReports::default(),
-            signed_at: None,
-            moves: 0,
-        }
-    }
-
-    /// Forgets all that it has learnt of the validators. No stream may be open.
-    pub fn start_afresh(&mut self, now: Duration, home: ValidatorId) {
-        *self = Self { moves: self.moves, ..Self::new(now, home) };
-    }
-
     pub fn carrier(&self) -> Option<ValidatorId> {
-        self.carrier.as_ref().map(|it| it.validator)
+        self.carrier.map(|(validator, _)| validator)
     }
 
-    /// How often the chain has left a carrier.
-    pub fn moves(&self) -> u64 {
-        self.moves
+    /// How many validators have unanswered batches.
+    pub fn in_use(&self) -> usize {
+        self.pool.streams().iter().filter(|it| self.flights.uses(it.id)).count()
+    }
+
+    /// How often a batch has been sent again.
+    pub fn hedges(&self) -> u64 {
+        self.hedges
     }
 
     /// Whether the unanswered batches are better packed afresh.
@@ -129,8 +95,8 @@ impl Carriers {
     }
 
     /// The shortest time that a save has lately taken.
-    pub fn usual_save(&self) -> Duration {
-        self.patience.usual_wait()
+    pub fn quickest_save(&self) -> Duration {
+        self.hedging.quickest_save()
     }
 
     /// When there was last a reason to read the chain.
@@ -138,18 +104,29 @@ impl Carriers {
         self.failure_at
     }
 
-    pub fn prefer(&mut self, validator: ValidatorId) {
-        self.preferred = Some(validator);
+    /// Until when a gap in the proofs is left to the carriers. Those of several lanes rarely come
+    /// in order.
+    pub fn awaits_proofs_until(&self) -> Option<Duration> {
+        let oldest = self.flights.0.first()?;
+        let is_owed = oldest.sendings.iter().any(|it| it.orphaned_at.is_none());
+        Some(oldest.counted_at.filter(|_| is_owed)? + TOLERATED_DELAY)
     }
 
-    fn streams(&mut self) -> impl Iterator<Item = &mut Stream> {
-        let spread = self.takeover.iter_mut().flat_map(|it| &mut it.streams);
-        let others =
-            self.rival.iter_mut().chain(&mut self.probes.open).chain(&mut self.failover.candidates);
-        self.carrier.iter_mut().chain(others).chain(&mut self.notice.candidates).chain(spread)
+    /// The times at which something may become due. Past ones are among them.
+    pub fn timeouts(&self, unsigned: Option<Unsigned>) -> impl Iterator<Item = Duration> {
+        let window = self.hedging.window();
+        let given_up = self.flights.0.iter().filter_map(move |it| it.given_up_at(window));
+        let timer = self.flights.0.first().and_then(|it| self.hedging.timeout(it));
+        // Keys that wait for a carrier may get another as the costs change.
+        let next_batch = unsigned.map(|it| self.next_batch_at(&it));
+        let own = [timer, next_batch, self.awaits_proofs_until()];
+        own.into_iter().flatten().chain(given_up).chain(self.pool.timeouts())
     }
+}
 
-    /// Takes news of a stream, and says whether that is open.
+/// News.
+impl Carriers {
+    /// Takes news of a stream, and returns its validator if it is open.
     pub fn hear(
         &mut self,
         now: Duration,
@@ -157,89 +134,198 @@ impl Carriers {
         network: &mut Network,
         call: CallId,
         event: &CarryEvent,
-    ) -> bool {
-        self.survey.end(now, network, call, true);
-        let is_leaving =
-            self.carrier.as_ref().is_some_and(|it| it.id == call && self.notice.is_leaving(it));
-        let Some(stream) = self.streams().find(|it| it.id == call) else { return false };
-        stream.hear(now, event);
-        let validator = stream.validator;
+    ) -> Option<ValidatorId> {
+        let validator = self.pool.hear(now, call, event)?;
         match event {
-            CarryEvent::Ordered(digest, proof) if proof.before.is_some() => {
-                if let Some(sent_at) = stream.sent_at(digest) {
-                    network.has_served(validator);
-                    self.patience.answered(now - sent_at);
-                    self.races = 0;
-                    self.preferred.get_or_insert(validator);
+            CarryEvent::Advice(_) => {}
+            CarryEvent::Received(bytes) => self.note_received(now, call, *bytes),
+            CarryEvent::Dispersed(batch) => self.note_stage(now, call, batch, Stage::Dispersed),
+            CarryEvent::Certified(batch) => self.note_stage(now, call, batch, Stage::Certified),
+            CarryEvent::Parked(batch) => self.note_stage(now, call, batch, Stage::Parked),
+            CarryEvent::Ordered(batch, proof) if proof.before.is_some() => {
+                network.has_served(validator);
+                if let Some(place) = self.flights.place_of(batch) {
+                    self.flights.0[place].lane = Some(proof.header.lane);
                 }
-                self.judge_race(now, network, call, digest, proof.header.lane);
+                self.note_stage(now, call, batch, Stage::Counted);
             }
-            CarryEvent::Dropped(_, DropReason::Unavailable) if is_leaving => {}
-            CarryEvent::Dropped(_, DropReason::Invalid | DropReason::Unavailable) => {
-                self.fail(now, network, call);
-            }
-            CarryEvent::Dropped(_, DropReason::Ahead(carriers_clock)) => {
-                self.clock_reports.note(validator, clock.since(*carriers_clock));
-                self.fail(now, network, call);
-            }
-            CarryEvent::Ordered(..) | CarryEvent::Dropped(..) => {
-                self.failure_at = Some(now);
-                // What is signed cannot be split. If the carrier's advice led to it, the next one does better.
-                if matches!(event, CarryEvent::Dropped(_, DropReason::TooLarge)) {
-                    let adviser = self.carrier.as_ref().map_or(call, |it| it.id);
-                    self.fail(now, network, adviser);
-                    self.wants_takeover = self.takeover.is_none();
+            CarryEvent::Ordered(batch, _) => self.note_stale(now, network, call, batch),
+            CarryEvent::Dropped(batch, why) => {
+                if let DropReason::Ahead(carriers_clock) = why {
+                    self.clock_reports.note(validator, clock.since(*carriers_clock));
                 }
+                self.note_dropped(now, network, call, batch, *why);
             }
-            CarryEvent::Advice(_) => {
-                let mut offers = self.probes.open.iter().chain(&self.notice.candidates);
-                if self.carrier.as_ref().is_some_and(|it| it.id == call) {
-                    self.failover.note_advice(now);
-                } else if offers.any(|it| it.id == call)
-                    && self.brief_stays.discredit(now, validator)
-                {
-                    self.fail(now, network, call);
-                }
-            }
-            CarryEvent::Received(_)
-            | CarryEvent::Dispersed(_)
-            | CarryEvent::Certified(_)
-            | CarryEvent::Parked(_) => {}
         }
-        true
+        Some(validator)
     }
 
-    /// Gives up the stream `call`, if it is one.
-    pub fn fail(&mut self, now: Duration, network: &mut Network, call: CallId) {
-        self.survey.end(now, network, call, false);
-        let is_it = |it: &mut Stream| it.id == call;
-        let spread = self.takeover.as_mut().and_then(|it| it.streams.extract_if(.., is_it).next());
-        let carrier = self.carrier.take_if(is_it);
-        if carrier.as_ref().is_some_and(|it| it.waits_since().is_some()) {
-            self.note_move(now, network, carrier.as_ref().map(|it| it.validator));
-        }
-        if let Some((batch, bytes)) = carrier.as_ref().and_then(Stream::stuck_upload) {
-            let is_answered = carrier.as_ref().is_some_and(|it| it.advice.is_some());
-            self.wants_takeover |= self.broken_uploads.note(now, batch, bytes, is_answered);
-        }
-        let other = self.rival.take_if(is_it).or(self.probes.open.extract_if(.., is_it).next());
-        let candidate = self.failover.candidates.extract_if(.., is_it).next();
-        let candidate = candidate.or(self.notice.candidates.extract_if(.., is_it).next());
-        let Some(stream) = carrier.or(spread).or(other).or(candidate) else { return };
-        network.close(call);
-        network.has_failed(now, stream.validator);
-        self.survey.note_failure(now, &stream);
-        if self.preferred == Some(stream.validator) {
-            self.preferred = self.survey.nearest().next();
+    fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
+        if self.pool.get_mut(call).is_some_and(|it| it.note_received(now, bytes)) {
+            self.flights.note_received(now, call, bytes);
         }
     }
 
-    fn note_move(&mut self, now: Duration, network: &Network, from: Option<ValidatorId>) {
-        self.probes.note_move(now, from == Some(network.home()));
-        (self.failure_at, self.is_outrun) = (Some(now), false);
-        self.moves += 1;
+    fn note_stage(&mut self, now: Duration, call: CallId, batch: &Digest, stage: Stage) {
+        let Some(place) = self.flights.place_of(batch) else { return };
+        let Some(before) =
+            self.flights.reach(now, place, call, (stage, self.hedging.soonest(stage)))
+        else {
+            return;
+        };
+        self.note_received(now, call, before.end);
+        let (bytes, standing) =
+            (self.flights.0[place].bytes(), self.pool.standing_mut(before.validator));
+        if (before.stage, stage) == (Stage::Received, Stage::Dispersed) {
+            standing.note_service(now, now - before.waits_since);
+        }
+        // A validator that has found the batch in the log has not dispersed it.
+        if before.stage == Stage::Dispersed {
+            standing.warm_bytes = standing.warm_bytes.max(bytes);
+            self.hedging.certificate.note(now - before.sent_at);
+        }
+        let has_caught_up = before.overtaken.is_some_and(|(by, _)| by <= stage);
+        if has_caught_up && before.delay(now) > TOLERATED_DELAY {
+            self.pool.blame(now, before.validator, before.delay(now));
+        }
     }
 
+    /// Ends the sending of `batch` on `call`, and returns it with the place of its flight.
+    fn take_failed(
+        &mut self,
+        now: Duration,
+        call: CallId,
+        batch: &Digest,
+    ) -> Option<(usize, Sending)> {
+        let place = self.flights.place_of(batch)?;
+        let sending = self.flights.0[place].take_failed(call)?;
+        self.note_received(now, call, sending.end);
+        Some((place, sending))
+    }
+
+    fn note_stale(&mut self, now: Duration, network: &mut Network, call: CallId, batch: &Digest) {
+        self.failure_at = Some(now);
+        let Some((place, sending)) = self.take_failed(now, call, batch) else { return };
+        if self.flights.0[place].stale_at.replace(now).is_some() {
+            network.has_failed(now, sending.validator);
+            self.pool.blame(now, sending.validator, FAILURE_PENALTY);
+        }
+        // It was early, and was not parked. Nor will the later ones be, so all go again in one lane.
+        if sending.stage < Stage::Parked && self.flights.0[place].sendings.is_empty() {
+            self.unparked_until = now + UNPARKED_FOR;
+            for later in &mut self.flights.0[place + 1..] {
+                if later.sendings.iter().all(|it| it.stage < Stage::Parked) {
+                    later.write_off(later.sendings.len());
+                }
+            }
+        }
+    }
+
+    fn note_dropped(
+        &mut self,
+        now: Duration,
+        network: &mut Network,
+        call: CallId,
+        batch: &Digest,
+        why: DropReason,
+    ) {
+        let Some((place, Sending { validator, .. })) = self.take_failed(now, call, batch) else {
+            return;
+        };
+        let is_leaving = self.pool.get(call).is_some_and(Stream::has_given_notice);
+        self.failure_at = Some(now);
+        self.pool.blame(now, validator, FAILURE_PENALTY);
+        match why {
+            // What is signed cannot be split. One carrier's word is not worth a takeover.
+            DropReason::TooLarge => {
+                let refusers = &mut self.flights.0[place].refusers;
+                refusers.push(validator);
+                let others = self.pool.streams().iter().filter(|it| it.advice.is_some());
+                let is_hopeless = others.map(|it| it.validator).all(|it| refusers.contains(&it));
+                if refusers.len() >= MOST_REFUSERS || is_hopeless {
+                    refusers.clear();
+                    self.wants_takeover = true;
+                    network.has_failed(now, validator);
+                }
+            }
+            // The stream may name its batches by a former charter.
+            DropReason::Invalid => self.fail(now, network, call),
+            DropReason::Ahead(_) => self.fail(now, network, call),
+            // What a leaver has sealed is mostly still ordered.
+            DropReason::Unavailable if !is_leaving => self.fail(now, network, call),
+            _ if network.is_resting(now, validator) => {}
+            _ => network.has_failed(now, validator),
+        }
+    }
+
+    /// Notes that the stream `call` has broken, if it is one.
+    pub fn note_broken(&mut self, now: Duration, network: &mut Network, call: CallId) {
+        let is_stuck = |it: &Sending| it.call == call && it.stage < Stage::Dispersed;
+        // A stream that was never answered shows only an outage.
+        let is_answered = self.pool.get(call).is_some_and(|it| it.advice.is_some());
+        for (place, flight) in self.flights.0.iter_mut().enumerate() {
+            if is_answered && flight.sendings.iter().any(is_stuck) {
+                flight.breaks += 1;
+                self.wants_takeover |=
+                    place == 0 && self.broken_uploads.note(now, flight.digest, flight.bytes());
+            }
+        }
+        self.fail(now, network, call);
+    }
+
+    /// Gives up the stream `call`, and leaves its validator alone for a while.
+    fn fail(&mut self, now: Duration, network: &mut Network, call: CallId) {
+        let Some(Stream { validator, .. }) = self.pool.close(network, call) else { return };
+        network.has_failed(now, validator);
+        self.pool.standing_mut(validator).note_absent(now);
+        if self.flights.uses(call) {
+            self.failure_at = Some(now);
+            self.pool.blame(now, validator, FAILURE_PENALTY);
+        }
+        self.flights.note_closed(now, call, true);
+    }
+
+    /// Judges the carriers of a `flight` that has counted or died, and perhaps `was_alone`.
+    fn judge(&mut self, now: Duration, network: &mut Network, flight: &Flight, was_alone: bool) {
+        let last_sent_at = flight.sendings.last().map_or(now, |it| it.sent_at);
+        for sending in &flight.sendings {
+            let Sending { call, validator, sent_at, stage, .. } = *sending;
+            let (is_ordered, delay) = (flight.lane == Some(validator), sending.delay(now));
+            let is_hedged = flight.bytes() > 0 && sent_at + TOLERATED_DELAY <= last_sent_at;
+            if is_ordered && stage == Stage::Counted {
+                self.pool.praise(now, validator, sent_at);
+                if flight.sent_at < Some(sent_at) {
+                    self.hedging.note_won(now - sent_at);
+                }
+            } else if is_hedged && (was_alone || delay > TOLERATED_DELAY) {
+                // After a stall any sending may come first, so a lost race alone shows little.
+                self.pool.blame(now, validator, now - sent_at);
+                if !is_ordered {
+                    self.withdraw(now, network, call);
+                }
+            } else if delay > TOLERATED_DELAY {
+                self.pool.blame(now, validator, delay);
+            } else if stage < Stage::Dispersed
+                && flight.bytes() > SMALL_BATCH_BYTES
+                && !self.flights.uses(call)
+            {
+                self.withdraw(now, network, call);
+            }
+        }
+        if let Some(prover) = flight.sendings.iter().find(|it| it.stage == Stage::Counted) {
+            self.hedging.note_saved(now - prover.sent_at);
+        }
+    }
+
+    /// Closes the stream `call`, so that its carrier drops what it has not sealed.
+    fn withdraw(&mut self, now: Duration, network: &mut Network, call: CallId) {
+        self.pool.close(network, call);
+        self.flights.note_closed(now, call, false);
+    }
+}
+
+/// Sending.
+impl Carriers {
     /// Opens, closes and sends what is due. The chain was last read by a poll that began at `read_at`.
     pub fn advance(
         &mut self,
@@ -248,227 +334,209 @@ impl Carriers {
         outstanding: &Outstanding,
         read_at: Option<Duration>,
     ) {
-        if self.carrier.is_some() {
-            self.survey.advance(now, network);
+        let ended = self.flights.follow(&outstanding.batches);
+        let was_alone =
+            ended.len() + self.flights.0.iter().filter(|it| it.sent_at.is_some()).count() == 1;
+        ended.iter().for_each(|it| self.judge(now, network, it, was_alone));
+        self.flights.note_counted(now, outstanding.counted);
+        self.room = Some(outstanding.room).filter(|_| self.unparked_until <= now);
+        self.wants_takeover &= !outstanding.is_takeover && !outstanding.batches.is_empty();
+        for call in self.pool.silent(now, |it| self.flights.uses(it)) {
+            self.note_broken(now, network, call);
         }
-        self.end_takeover(now, network, outstanding.takeover.map(|(digest, _)| *digest));
-        if let Some(takeover) = outstanding.takeover {
-            return self.spread(now, network, takeover);
+        if let Some(call) = self.chosen.take()
+            && self.flights.0.last().is_some_and(|it| it.sendings.is_empty())
+        {
+            self.send(now, network, self.flights.0.len() - 1, call);
         }
-        let Outstanding { batches, unsigned, .. } = outstanding;
-        self.carrier.iter_mut().for_each(|it| it.keep(|it| batches.iter().any(|(d, _)| d == it)));
-        self.wants_takeover &= !batches.is_empty();
-        self.reconsider(now, network, *unsigned);
-        self.race(now, network, batches.first());
+        self.pool.review(now, network, |it| self.flights.uses(it));
         if self.wants_takeover {
             return;
         }
-        if self.carrier.is_none() && (!batches.is_empty() || unsigned.is_some()) {
-            let mut wanted = self.preferred.into_iter().chain(self.survey.nearest());
-            let rested = wanted.find(|it| !network.is_resting(now, *it));
-            let validator = network.choose(now, rested, &[]);
-            self.carrier = validator.map(|it| Stream::open(now, network, it));
-        }
-        let Some(carrier) = &mut self.carrier else { return };
-        if read_at >= self.failure_at && !self.notice.is_leaving(carrier) {
-            carrier.retry();
-        }
-        for (digest, batch) in batches {
-            if carrier.advice.is_none() && self.broken_uploads.awaits_answer(*digest) {
-                break;
-            }
-            if carrier.has_room() && !carrier.carries(digest) {
-                carrier.send(now, network, *digest, batch);
-            }
+        self.time_out(now, network);
+        match outstanding.is_takeover {
+            true => self.spread(now, network, read_at),
+            false => self.send_again(now, network, read_at),
         }
     }
 
-    /// Sends the `oldest` batch to a rival if it is late, and to another whenever that is late too.
-    fn race(
-        &mut self,
-        now: Duration,
-        network: &mut Network,
-        oldest: Option<&(Digest, &SignedBatch)>,
-    ) {
-        let is_due = self.race_at().is_some_and(|at| at <= now);
-        let is_racing = |rival: &Stream| oldest.is_some_and(|(digest, _)| rival.carries(digest));
-        let is_over = |rival: &mut Stream| is_due || !is_racing(rival);
-        self.rival.take_if(is_over).inspect(|it| network.close(it.id));
-        let Some((digest, batch)) = oldest.filter(|_| is_due) else { return };
-        self.patience.grow(SAVE_PATIENCE_STEP);
-        self.raced_at = now;
-        let rival = self.carrier().and_then(|it| self.survey.another(now, network, it, self.races));
-        self.rival = rival.map(|it| Stream::open(now, network, it));
-        self.races += 1;
-        self.rival.iter_mut().for_each(|it| it.send(now, network, *digest, batch));
-    }
-
-    /// The stream `call` has proved that `batch` counts in `lane`. If it is the rival and came first, the chain moves.
-    fn judge_race(
-        &mut self,
-        now: Duration,
-        network: &mut Network,
-        call: CallId,
-        batch: &Digest,
-        lane: ValidatorId,
-    ) {
-        let Some(carrier) = &self.carrier else { return };
-        self.is_outrun &= carrier.id != call;
-        if !carrier.owes_proof(batch) {
-            return;
+    /// Closes all streams, and forgets what was sent on them.
+    pub fn hang_up(&mut self, network: &mut Network) {
+        for call in Vec::from_iter(self.pool.streams().iter().map(|it| it.id)) {
+            self.pool.close(network, call);
         }
-        // If the carrier has ordered it, its own proof is mostly a moment behind. But it may be keeping that back.
-        let wins = |rival: &mut Stream| {
-            rival.id == call
-                && (lane != carrier.validator || std::mem::replace(&mut self.is_outrun, true))
-        };
-        if let Some(rival) = self.rival.take_if(wins) {
-            self.survey.strike_off(carrier.validator);
-            self.wants_takeover |= carrier.unanswered() - 1 > MOST_TO_RESEND;
-            self.move_to(now, network, rival);
-        }
-    }
-
-    fn race_at(&self) -> Option<Duration> {
-        Some(self.carrier.as_ref()?.waits_since()?.max(self.raced_at) + self.patience.get())
-            .max(self.holds_until())
-    }
-
-    fn holds_until(&self) -> Option<Duration> {
-        self.probes.holds_until().max(self.notice.holds_until())
-    }
-
-    /// Makes `stream` the carrier.
-    fn move_to(&mut self, now: Duration, network: &mut Network, stream: Stream) {
-        self.preferred = Some(stream.validator);
-        let left = self.carrier.replace(stream).inspect(|it| network.close(it.id));
-        self.close_others(network);
-        self.note_move(now, network, left.map(|it| it.validator));
-    }
-
-    /// Leaves a carrier that is silent, has given notice, or is worse than another.
-    fn reconsider(&mut self, now: Duration, network: &mut Network, unsigned: Option<Unsigned>) {
-        let Self { carrier: Some(carrier), survey, failover, probes, notice, .. } = self else {
-            self.carrier = self.notice.take(0.0).inspect(|it| self.preferred = Some(it.validator));
-            return self.close_others(network);
-        };
-        let better = match failover.advance(now, network, survey, carrier) {
-            Verdict::Stay => match notice.advance(now, network, survey, carrier) {
-                None if !notice.explains_backlog(now) => {
-                    probes.advance(now, network, survey, carrier, unsigned)
-                }
-                next => next,
-            }
-            .inspect(|_| self.brief_stays.note_end(now, carrier)),
-            Verdict::MoveTo(candidate) => {
-                network.has_failed(now, carrier.validator);
-                Some(*candidate)
-            }
-            Verdict::Reconnect => {
-                let call = carrier.id;
-                return self.fail(now, network, call);
-            }
-        };
-        better.into_iter().for_each(|it| self.move_to(now, network, it));
-    }
-
-    /// Closes the streams that were opened to be compared with the carrier.
-    fn close_others(&mut self, network: &mut Network) {
-        self.rival.take().inspect(|it| network.close(it.id));
-        self.probes.close(network);
-        self.failover.close(network);
-        self.notice.close(network);
-    }
-
-    /// Sends a takeover to three validators, and to one more whenever that has taken too long.
-    fn spread(&mut self, now: Duration, network: &mut Network, takeover: &(Digest, SignedBatch)) {
-        let (digest, batch) = takeover;
+        (self.flights, self.chosen, self.carrier) = Default::default();
         self.wants_takeover = false;
-        self.close_others(network);
-        let spread = self.takeover.get_or_insert_with(|| {
-            // Closing a stream drops its uploads, which the takeover would wait behind.
-            self.carrier.take_if(|it| it.is_uploading()).inspect(|it| network.close(it.id));
-            let mut streams = Vec::from_iter(self.carrier.take());
-            streams.iter_mut().for_each(|it| it.keep(|_| false));
-            Spread { digest: *digest, streams, width: TAKEOVER_CARRIERS, widened_at: now }
-        });
-        if spread.widened_at + self.patience.get() <= now {
-            self.patience.grow(SAVE_PATIENCE_STEP);
-            (spread.widened_at, self.failure_at) = (now, Some(now));
-            let lacks_others = spread.streams.len() < spread.width;
-            spread.width = (spread.width + 1).min(MOST_TAKEOVER_CARRIERS);
-            // Those that have said no, or else the oldest, make room for others. Its connection may be dead.
-            let is_full = spread.streams.len() >= spread.width.min(network.len());
-            let oldest = spread.streams.first().map(|it| it.id).filter(|_| is_full || lacks_others);
-            for stream in
-                spread.streams.extract_if(.., |it| it.has_failure() || Some(it.id) == oldest)
-            {
-                network.close(stream.id);
-                self.preferred.take_if(|it| *it == stream.validator);
-            }
-        }
-        while spread.streams.len() < spread.width {
-            let busy = Vec::from_iter(spread.streams.iter().map(|it| it.validator));
-            let Some(validator) = network.choose(now, self.preferred, &busy) else { break };
-            spread.streams.push(Stream::open(now, network, validator));
-        }
-        for stream in spread.streams.iter_mut().filter(|it| !it.carries(digest)) {
-            stream.send(now, network, *digest, batch);
+    }
+
+    /// The same, and forgets all that it has learnt of the validators.
+    pub fn start_afresh(&mut self, network: &mut Network) {
+        self.hang_up(network);
+        *self = Self { hedges: self.hedges, ..Self::default() };
+    }
+
+    fn choice<'a>(&'a self, now: Duration, network: &'a Network) -> Choice<'a> {
+        Choice {
+            now,
+            network,
+            pool: &self.pool,
+            flights: &self.flights,
+            usual_certificate: self.hedging.certificate.get(),
+            usual_save: self.hedging.save.get(),
+            least_service: self.pool.least_service(now),
+            room: self.room.unwrap_or(NO_ROOM),
         }
     }
 
-    /// Once a takeover has counted or died, the preferred of its streams carries on, if it has been heard from.
-    fn end_takeover(&mut self, now: Duration, network: &mut Network, present: Option<Digest>) {
-        let Some(mut ended) = self.takeover.take_if(|it| Some(it.digest) != present) else {
+    /// Sends the flight at `place` on the stream `call`.
+    fn send(&mut self, now: Duration, network: &mut Network, place: usize, call: CallId) {
+        let (flight, Some(stream)) = (&mut self.flights.0[place], self.pool.get_mut(call)) else {
             return;
         };
-        self.probes.note_takeover(now);
-        ended.streams.sort_by_key(|it| (it.advice.is_none(), Some(it.validator) != self.preferred));
-        let mut streams = ended.streams.into_iter();
-        self.carrier = streams.next();
-        self.carrier.iter_mut().for_each(|it| it.keep(|_| false));
-        streams.for_each(|it| network.close(it.id));
+        let (validator, slow_start) = (stream.validator, stream.slow_start(flight.bytes()));
+        let (end, upload_due) = stream.send(now, network, &flight.batch);
+        let warm_bytes = self.pool.standing_mut(validator).warm_bytes;
+        self.hedges += u64::from(flight.sent_at.is_some() && flight.bytes() > 0);
+        flight.sent_at.get_or_insert(now);
+        flight.sendings.push(Sending {
+            call,
+            validator,
+            end,
+            sent_at: now,
+            grace: slow_start.min(LONGEST_SLOW_START)
+                + self.hedging.grace(warm_bytes, flight.bytes()),
+            stage: Stage::Sent,
+            upload_due,
+            was_prompt: false,
+            waits_since: now,
+            overtaken: None,
+            orphaned_at: None,
+        });
+        if self.carrier() != Some(validator) {
+            self.carrier = Some((validator, now));
+        }
     }
 
-    /// Closes all streams of a copy that has nothing to send and is not the writer.
-    pub fn stand_by(&mut self, network: &mut Network) {
-        self.carrier.take().inspect(|it| network.close(it.id));
-        self.close_others(network);
+    /// Sends the batches that no carrier has, and hedges those that have been given up.
+    fn send_again(&mut self, now: Duration, network: &mut Network, read_at: Option<Duration>) {
+        let window = self.hedging.window();
+        for place in 0..self.flights.0.len() {
+            let flight = &self.flights.0[place];
+            if flight.counted_at.is_some() || flight.given_up_at(window).is_none_or(|at| now < at) {
+                continue;
+            }
+            if self.flights.is_held_back(place) {
+                return;
+            }
+            let needs_credit =
+                place > 0 && flight.sendings.iter().any(|it| it.orphaned_at.is_none());
+            // The chain may show why it was stale.
+            if read_at < flight.stale_at || (needs_credit && !self.hedging.has_credit()) {
+                continue;
+            }
+            let Some(call) = self.choice(now, network).for_flight(place).map(|it| it.id) else {
+                return;
+            };
+            if needs_credit {
+                self.hedging.spend();
+            }
+            if self.flights.doubt_parking(place) {
+                self.failure_at = Some(now);
+            }
+            self.send(now, network, place, call);
+        }
     }
 
-    /// The most bytes and keys for a batch, if one should be signed now. It is signed as late as can be.
-    pub fn room(&self, now: Duration, outstanding: &Outstanding) -> Option<(usize, usize)> {
-        let carrier = self.carrier.as_ref().filter(|it| it.has_room() && !self.wants_takeover)?;
-        let is_level = outstanding.batches.iter().all(|(digest, _)| carrier.carries(digest));
-        let is_due = self.next_batch_at(outstanding.unsigned).is_none_or(|at| at <= now);
-        let (bytes, count) =
-            carrier.size().filter(|_| is_level && is_due && !carrier.is_backed_up(now))?;
-        Some((bytes.min(self.broken_uploads.most_bytes(now)), count))
+    /// Sends a takeover to the first validators that answer, and to home before it has.
+    fn spread(&mut self, now: Duration, network: &mut Network, read_at: Option<Duration>) {
+        while let Some(flight) = self.flights.0.first()
+            && flight.sendings.len() < TAKEOVER_CARRIERS
+            && read_at >= flight.stale_at
+        {
+            let home = self
+                .pool
+                .to(network.home())
+                .filter(|it| it.advice.is_none() && flight.sent_at.is_none());
+            let stream = home.or_else(|| self.choice(now, network).for_oldest());
+            let Some(call) = stream.map(|it| it.id) else { return };
+            self.send(now, network, 0, call);
+        }
     }
 
-    pub fn note_signed(&mut self, now: Duration) {
-        self.signed_at = Some(now);
+    /// Hedges the oldest batch if its timer has run out.
+    fn time_out(&mut self, now: Duration, network: &mut Network) {
+        let Some(oldest) = self.flights.0.first().filter(|it| it.counted_at.is_none()) else {
+            return;
+        };
+        if self.hedging.timeout(oldest).is_none_or(|at| now < at) {
+            return;
+        }
+        self.failure_at = Some(now);
+        let is_repeated = self.hedging.time_out(now);
+        if network.len() == 1 && oldest.bytes() > 0 {
+            return;
+        }
+        let oldest = &mut self.flights.0[0];
+        oldest.write_off(
+            (oldest.sendings.len() + 1).saturating_sub(MOST_SENDINGS.min(network.len())),
+        );
+        let best = self.choice(now, network).for_oldest().map(|it| it.validator);
+        let busy =
+            Vec::from_iter(self.flights.0[0].sendings.iter().map(|it| it.validator).chain(best));
+        let drawn = if is_repeated || best.is_none() { network.draw(now, &busy) } else { None };
+        for validator in best.into_iter().chain(drawn) {
+            let call = self.pool.open(now, network, validator);
+            self.send(now, network, 0, call);
+        }
     }
 
-    fn next_batch_at(&self, unsigned: Option<Unsigned>) -> Option<Duration> {
-        let spacing = (self.patience.usual_wait() / BATCHES_PER_SAVE).min(LONGEST_INTERVAL);
-        // Keys that did not fit the last batch do not wait for the advised interval. The carrier's queue paces them.
-        let is_behind = unsigned.is_some_and(|it| Some(it.since) < self.signed_at);
-        let interval = if is_behind { Duration::ZERO } else { self.carrier.as_ref()?.interval() };
-        Some(self.signed_at? + interval.max(spacing)).max(self.holds_until())
+    /// Chooses the carrier of a batch of these `unsigned` keys, if one should be signed now, and
+    /// returns the most bytes and keys for it. It is signed as late as can be.
+    pub fn choose(
+        &mut self,
+        now: Duration,
+        network: &Network,
+        unsigned: &Unsigned,
+    ) -> Option<(usize, usize)> {
+        let is_unsent = |it: &Flight| it.sendings.is_empty() && it.counted_at.is_none();
+        if self.wants_takeover
+            || now < self.next_batch_at(unsigned)
+            || self.flights.0.iter().any(is_unsent)
+        {
+            return None;
+        }
+        // Only another lane can show that a carrier is slow, if it has all the batches.
+        let is_slow = self.hedging.save.get() > GOOD_SAVE && self.room.is_some();
+        let suspect = self.carrier.filter(|(_, since)| is_slow && *since + COMPARE_EVERY <= now);
+        let choice = self.choice(now, network);
+        let is_near = |it: &&Stream| it.window.round_trip() < MUCH_FURTHER / 3;
+        let other =
+            suspect.and_then(|(it, _)| choice.for_keys(unsigned, |other| other.validator != it));
+        let stream = other.filter(is_near).or_else(|| choice.for_keys(unsigned, |_| true))?;
+        let (bytes, count) = advised_size(stream);
+        let bytes = bytes.min(stream.window.batch_bytes()).min(self.broken_uploads.most_bytes(now));
+        (self.chosen, self.signed_at) = (Some(stream.id), Some(now));
+        self.hedging.earn(1);
+        Some((bytes, count))
     }
 
-    /// The times at which something may become due. Past ones are among them.
-    pub fn timeouts(&self, unsigned: Option<Unsigned>) -> impl Iterator<Item = Duration> {
-        let widen_at = self.takeover.as_ref().map(|it| it.widened_at + self.patience.get());
-        let own = [
-            self.next_batch_at(unsigned),
-            self.race_at(),
-            widen_at,
-            self.survey.timeout(),
-            self.holds_until(),
-        ];
-        let silence = self.carrier.as_ref().and_then(|it| self.failover.timeouts(it));
-        own.into_iter().flatten().chain(silence.into_iter().flatten()).chain(self.probes.timeouts())
+    fn next_batch_at(&self, unsigned: &Unsigned) -> Duration {
+        let Some(signed_at) = self.signed_at else { return Duration::ZERO };
+        let spacing = (self.hedging.quickest_save() / BATCHES_PER_SAVE).min(LONGEST_INTERVAL);
+        // Keys that did not fit the last batch wait for no interval. The carriers' queues pace them.
+        let is_behind = unsigned.since < signed_at;
+        signed_at
+            + if is_behind { spacing.min(BACKLOG_SPACING) } else { self.interval().max(spacing) }
+    }
+
+    /// What the last carrier advises, since it knows the account, unless most others say far less.
+    fn interval(&self) -> Duration {
+        let answered = self.pool.streams().iter().filter(|it| it.advice.is_some());
+        let mut all = Vec::from_iter(answered.map(Stream::interval));
+        all.sort_unstable();
+        let most = all.get(all.len() / 2).map_or(Duration::ZERO, |it| *it * 2);
+        self.carrier()
+            .and_then(|it| self.pool.to(it))
+            .map_or(most / 2, |it| it.interval().min(most))
     }
 }

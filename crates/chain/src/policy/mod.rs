@@ -2,29 +2,31 @@
 //! time. Nothing here can sign, or settle a key.
 
 mod back_off;
-mod brief_stays;
 mod broken_uploads;
 mod carriers;
+mod choosing;
 mod clock_reports;
-mod failover;
+mod flights;
+mod hedging;
 mod idle_time;
 mod network;
-mod notice;
 mod parameters;
 mod patience;
+mod penalty;
 mod polls;
-mod probes;
+mod pool;
 mod questions;
 mod resigning;
+mod standing;
 mod stream;
-mod survey;
 mod upload_window;
+mod usual;
 
 pub(crate) use back_off::BackOff;
 pub(crate) use carriers::{Carriers, Outstanding};
+pub(crate) use choosing::Unsigned;
 pub(crate) use idle_time::idle_batch_at;
 pub(crate) use network::Network;
 pub(crate) use polls::Polls;
-pub(crate) use probes::Unsigned;
 pub(crate) use questions::Questions;
 pub(crate) use resigning::{Due, Resigning};

@@ -80,6 +80,13 @@ impl Network {
         Some(self.validators[self.turn])
     }
 
+    /// A random one that is rested, and is none of `busy`.
+    pub fn draw(&mut self, now: Duration, busy: &[ValidatorId]) -> Option<ValidatorId> {
+        let [low, high, ..] = self.random(now).0;
+        self.turn = usize::from(u16::from_le_bytes([low, high])) % self.len();
+        self.choose(now, None, busy)
+    }
+
     pub fn has_failed(&mut self, now: Duration, validator: ValidatorId) {
         let longest = LONGEST_REST.max(REST_PER_VALIDATOR * self.len() as u32);
         let rest = self.rests.get(&validator).map_or(REST, |(last, _)| (*last * 2).min(longest));

@@ -2,75 +2,111 @@
 
 use std::time::Duration;
 
-/// How long a carrier may be silent while another validator answers. Its advice comes four times a second.
-pub const SILENCE: Duration = Duration::from_millis(600);
-/// How many are asked then, and how much longer it is kept if none answers.
-pub const CANDIDATES: usize = 4;
-pub const RECONNECT_AFTER: Duration = Duration::from_millis(900);
-/// How long the oldest batch may wait before it goes to a rival too.
-pub const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
-/// What each race or failover adds to its wait. So no save is too slow, and a long stall leaves only its square root.
-pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
+/// How long a carrier may be silent while another validator answers. Its advice comes four times a
+/// second. That grows each time that it was given up, but only so far while others do answer.
+pub const SILENCE: Duration = Duration::from_millis(500);
+pub const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+/// For how long the other must have been heard. After an outage of the own link, one is the first.
+pub const STEADY: Duration = Duration::from_millis(200);
+/// How much longer a silent stream is kept if nobody answers, or if it has no batch.
+pub const RECONNECT_AFTER: Duration = Duration::from_millis(1000);
 /// How long a question may wait at first. That doubles whenever it was too short.
 pub const ANSWER_PATIENCE: Duration = Duration::from_secs(2);
-/// How many recent waits a patience allows for.
+/// How many recent waits a patience allows for, and of how many the usual one is the median.
 pub const SAMPLES: usize = 8;
+pub const USUAL_SAMPLES: usize = 16;
 
-/// A new carrier cannot merge signed batches. If the loser of a race has held back more than this many, a takeover is
-/// quicker. After any other move they are sent again, since most have counted already, and a takeover waits for the order.
-pub const MOST_TO_RESEND: usize = 4;
-/// How many validators get a takeover at once, and how many may have it after it has been slow.
-pub const TAKEOVER_CARRIERS: usize = 3;
-pub const MOST_TAKEOVER_CARRIERS: usize = 6;
-/// After how long the chain tries its home validator again. That doubles whenever it soon had to leave.
-pub const HOME_AFTER: Duration = Duration::from_secs(20);
-pub const LONGEST_AWAY: Duration = Duration::from_secs(640);
-/// How many times the load an offer must be to leave no doubt. An idle validator overrates its link, and a wrong move costs seconds.
-pub const AMPLE: f64 = 8.0;
-/// How often a chain whose carrier cannot take its load asks others for advice, and how much more they must offer.
-pub const OVERLOAD_PROBE_EVERY: Duration = Duration::from_millis(1500);
-pub const WORTH_MOVING: f64 = 2.0;
-/// How many times the load a lane must offer to have room for it. It then fills half of that link.
-pub const ROOMY: f64 = 3.0;
-/// How many are asked at once for such a lane.
-pub const ROOM_CANDIDATES: usize = 8;
-/// How often a chain whose carrier is crowded looks for such a lane.
-pub const CROWDED_PROBE_EVERY: Duration = Duration::from_secs(3);
-/// The longest that signing and races wait for those answers. Each batch for a lane whose link has collapsed takes several times
-/// its size on that link, which is mostly the gateway's too.
-pub const LONGEST_HOLD: Duration = Duration::from_millis(1500);
-/// How long after a carrier's notice the handover may still hold batches up.
-pub const HANDOVER_TIME: Duration = Duration::from_secs(4);
-/// How long keys wait beyond their interval before that, if the carrier's own advice is below their rate.
-pub const OVERLOAD_AFTER: Duration = Duration::from_millis(300);
-/// A lane whose batch has waited about this long advises less for that reason alone (rule D4).
-pub const LATE_ORDER: Duration = Duration::from_secs(2);
-/// A carrier has as long as a stall has lasted to work off its backlog, but no longer than this.
-pub const LONGEST_CATCH_UP: Duration = Duration::from_secs(10);
-/// Advice of a shorter interval than this is not believed, when carriers are compared.
-pub const SHORTEST_INTERVAL: Duration = Duration::from_millis(10);
-/// When keys have piled up for this long, another carrier is tried whatever this one says. That doubles each time,
-/// but for the first few moves.
-pub const DISTRUST_AFTER: Duration = Duration::from_secs(20);
-/// After so many stays in a row that were shorter than this, a validator's offers are ignored for as long. That doubles with each further one.
-pub const MOST_BRIEF_STAYS: u32 = 3;
-pub const BRIEF_STAY: Duration = Duration::from_secs(20);
-
-/// How many validators are asked in order to find near ones, and how often.
+/// How many idle streams are kept to the nearest validators, and to ones that are much further
+/// away, by the time of about three round trips.
+pub const NEAR_SPARES: usize = 4;
+pub const FAR_SPARES: usize = 2;
+pub const MUCH_FURTHER: Duration = Duration::from_millis(150);
+/// How often the open streams are compared with those.
+pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
+/// How many validators are asked in order to find near ones, how many at once, and how often.
 pub const SURVEYED: usize = 48;
+pub const SURVEY_WIDTH: usize = 12;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
-/// When one that did not answer is asked again.
-pub const ASK_ABSENT_AFTER: Duration = Duration::from_secs(15);
-/// By how much connecting and advice, which take about three round trips, must be quicker to be worth a move.
-pub const MUCH_NEARER: Duration = Duration::from_millis(150);
+/// The first time may have met a busy moment, so each is asked once more after this long.
+pub const SECOND_SURVEY_AFTER: Duration = Duration::from_secs(5);
+/// For how long a validator whose stream has failed is no spare.
+pub const ABSENCE: Duration = Duration::from_secs(1);
+pub const LONGEST_ABSENCE: Duration = Duration::from_secs(16);
 
+/// What any carrier but home costs beside its distance, so that chance moves no small firm.
+pub const AWAY: Duration = Duration::from_millis(30);
+/// The time that an untried one is assumed to need for a dispersal, and the most that is believed.
+pub const UNTRIED_SERVICE: Duration = Duration::from_millis(50);
+pub const LONGEST_SERVICE: Duration = Duration::from_millis(250);
+/// What it costs to wait for a carrier that has no room, and for one that cannot take the batch
+/// until its predecessors have counted.
+pub const FULL: Duration = Duration::from_millis(150);
+pub const OUT_OF_LINE: Duration = Duration::from_millis(400);
+/// What a carrier costs that has given notice of a handover.
+pub const NOTICE: Duration = Duration::from_secs(2);
+/// By how much an upload, a certificate and a proof may be later than usual at no cost.
+pub const UPLOAD_SLACK: Duration = Duration::from_millis(100);
+pub const CERTIFICATE_SLACK: Duration = Duration::from_millis(100);
+pub const SAVE_SLACK: Duration = Duration::from_millis(200);
+/// Beyond that, lateness costs this many times its length, since what is late is often very late.
+pub const LATENESS_WEIGHT: u32 = 3;
+/// A carrier is blamed if it is overtaken for longer than this. Its penalty is that time, up to the
+/// longest, and a failure has one of its own.
+pub const TOLERATED_DELAY: Duration = Duration::from_millis(200);
+pub const FAILURE_PENALTY: Duration = Duration::from_secs(1);
+pub const LONGEST_PENALTY: Duration = Duration::from_secs(2);
+/// For how long a carrier's times and penalties count. A penalty's grows, if the next comes within
+/// the probation.
+pub const MEMORY: Duration = Duration::from_secs(10);
+pub const LONGEST_MEMORY: Duration = Duration::from_secs(640);
+pub const PROBATION: Duration = Duration::from_secs(30);
+/// Once so many carriers have a failure held against them, all that have not served of late cost this.
+pub const FAILURES_FOR_CAUTION: usize = 3;
+pub const CAUTION: Duration = Duration::from_millis(500);
+/// While saves take longer than on a good day, a batch goes to another near carrier this often.
+pub const GOOD_SAVE: Duration = Duration::from_millis(700);
+pub const COMPARE_EVERY: Duration = Duration::from_secs(3);
+
+/// For how long a sending may be overtaken at least, before it is hedged.
+pub const OVERTAKEN_FOR: Duration = Duration::from_millis(300);
+/// A carrier that calls a batch parked sooner than this is believed only then, unless saves are quicker.
+pub const SOONEST_PARKED: Duration = Duration::from_millis(500);
+/// It may take that much longer for each time that it doubles what its lane has had, so often at most.
+pub const MOST_GRACE: u32 = 3;
+/// What a new connection sends in its first round trip, and what a lane disperses in that time.
+pub const FIRST_FLIGHT_BYTES: usize = 14_000;
+pub const FIRST_DISPERSAL_BYTES: usize = 50_000;
+/// The most that an upload's slow start is allowed. A liar chooses its own distance.
+pub const LONGEST_SLOW_START: Duration = Duration::from_millis(800);
+/// A difference of so many bytes hardly changes how long a batch takes.
+pub const SMALL_BATCH_BYTES: usize = 64_000;
+/// So many new batches earn one hedge, and so many hedges can be saved up. One that wins is refunded.
+pub const BATCHES_PER_HEDGE: u32 = 4;
+pub const MOST_SAVED_HEDGES: u32 = 24;
+/// How long the oldest batch may wait before it is hedged in any case.
+pub const SAVE_PATIENCE: Duration = Duration::from_millis(1500);
+/// What each such hedge adds to that. So no save is too slow, and a long stall leaves only its square root.
+pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
+/// How many validators get a takeover at once, and for how many sendings of a batch it waits at most.
+pub const TAKEOVER_CARRIERS: usize = 3;
+pub const MOST_SENDINGS: usize = 6;
+/// A batch is packed afresh once so many carriers have called it too large.
+pub const MOST_REFUSERS: usize = 2;
+/// For how long all batches go through one lane, after one was stale that could have been parked.
+pub const UNPARKED_FOR: Duration = Duration::from_secs(2);
+
+/// If so many streams have uploads, or late ones, the gateway's own link is taken to be full.
+pub const MOST_UPLOADING_STREAMS: usize = 4;
+pub const MOST_LATE_STREAMS: usize = 2;
 /// How many batches a carrier may hold without having dispersed them.
 pub const MOST_QUEUED: usize = 2;
 /// Full batches that are uploading at once, and the time that each may add to the round trip.
 pub const UPLOADS: usize = 2;
 pub const UPLOAD_TIME: Duration = Duration::from_millis(200);
-/// The size of a batch before the link is measured, and the least that measuring can make it.
-pub const FIRST_UPLOAD_BYTES: usize = 256_000;
+/// The size of a batch before the way to its carrier is measured, and the least that measuring can
+/// make it. It grows at most so many times with each batch.
+pub const FIRST_UPLOAD_BYTES: usize = 64_000;
+pub const UPLOAD_GROWTH: usize = 4;
 pub const LEAST_UPLOAD_BYTES: usize = 32_000;
 /// After so many broken uploads of one batch, batches are kept to half its size, for this long.
 pub const MOST_BROKEN_UPLOADS: u32 = 3;
@@ -79,6 +115,8 @@ pub const SMALL_BATCHES_FOR: Duration = Duration::from_secs(60);
 pub const SLOWEST_UPLOAD: f64 = 4000.0;
 /// Batches are spaced so that about this many are unanswered, since a full window would stop all sending.
 pub const BATCHES_PER_SAVE: u32 = 24;
+/// Full batches are never spaced further than this.
+pub const BACKLOG_SPACING: Duration = Duration::from_millis(20);
 /// The longest pause between batches that a validator's advice can bring about.
 pub const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -118,3 +156,7 @@ pub const BACK_OFF: Duration = Duration::from_secs(5);
 pub const BACK_OFF_SPREAD: Duration = Duration::from_secs(5);
 /// How often that doubles while the copy pays nothing.
 pub const MOST_DOUBLINGS: u32 = 4;
+/// It takes over sooner once the other copy has added nothing to the chain for two saves, and for this long.
+pub const QUIET: Duration = Duration::from_secs(1);
+/// That doubles if the other comes back within this time, after a term in which it has paid nothing.
+pub const COMES_BACK_WITHIN: Duration = Duration::from_secs(60);

@@ -32,7 +32,12 @@ impl Patience {
         self.recent.truncate(SAMPLES - 1);
         self.recent.push_front(wait);
         let longest = self.recent.iter().max().copied().unwrap_or_default();
-        self.present = self.present.min(longest.saturating_mul(2)).max(self.least);
+        self.shorten(longest);
+    }
+
+    /// Notes that nobody needs to take much longer than `wait`.
+    pub fn shorten(&mut self, wait: Duration) {
+        self.present = self.present.min(wait.saturating_mul(2)).max(self.least);
     }
 
     /// The shortest of the recent waits.

@@ -46,6 +46,11 @@ impl Polls {
         self.first_answer_at.is_some_and(|at| self.open.is_empty() || at + FIRST_POLLS_WAIT <= now)
     }
 
+    /// Turns to a validator that is known to answer.
+    pub fn suggest(&mut self, validator: ValidatorId) {
+        self.usual = Some(validator);
+    }
+
     /// Sends `query` if a poll is due: regularly if the copy `is_idle`, and soon after a `failure_at`.
     pub fn advance(
         &mut self,

@@ -8,18 +8,20 @@ use std::time::Duration;
 
 use tidelog_core::MAX_BATCH_BYTES;
 
-use super::parameters::{FIRST_UPLOAD_BYTES, LEAST_UPLOAD_BYTES, UPLOAD_TIME, UPLOADS};
+use super::parameters::{
+    FIRST_UPLOAD_BYTES, LEAST_UPLOAD_BYTES, UPLOAD_GROWTH, UPLOAD_TIME, UPLOADS,
+};
 
 #[derive(Clone, Copy, Debug)]
 pub struct UploadWindow {
     batch_bytes: usize,
     /// The shortest time that an upload has taken, which stands for the round trip.
-    round_trip: Duration,
+    round_trip: Option<Duration>,
 }
 
 impl Default for UploadWindow {
     fn default() -> Self {
-        Self { batch_bytes: FIRST_UPLOAD_BYTES, round_trip: Duration::MAX }
+        Self { batch_bytes: FIRST_UPLOAD_BYTES, round_trip: None }
     }
 }
 
@@ -34,25 +36,25 @@ impl UploadWindow {
         on_the_way <= (UPLOADS - 1) * self.batch_bytes
     }
 
-    /// Whether an upload that has taken `time` so far waits for more than the distance.
-    pub fn is_late(self, time: Duration) -> bool {
-        time * 2 / 3 > self.round_trip
+    /// The time that the way there and back takes at most, or zero if that is not known.
+    pub fn round_trip(self) -> Duration {
+        self.round_trip.unwrap_or_default()
     }
 
     /// Notes that the way there and back takes no longer than `time`.
     pub fn note_round_trip(&mut self, time: Duration) {
-        self.round_trip = self.round_trip.min(time);
+        self.round_trip = Some(self.round_trip.map_or(time, |it| it.min(time)));
     }
 
     /// Notes that a batch was received after `time`, and that `bytes` were on their way once it was sent.
     /// A batch may take the link for the whole `interval` between two turns, or a backlog would never shrink.
     pub fn measure(&mut self, bytes: usize, time: Duration, interval: Duration) {
         self.note_round_trip(time);
-        let allowed = self.round_trip + UPLOAD_TIME.max(interval) * UPLOADS as u32;
+        let allowed = self.round_trip() + UPLOAD_TIME.max(interval) * UPLOADS as u32;
         let fitting = (bytes as f64 * allowed.div_duration_f64(time)) as usize / UPLOADS;
         // A few bytes that were on time do not show what the link takes.
         if time > allowed || (bytes >= self.batch_bytes / 2 && fitting > self.batch_bytes) {
-            let most = (2 * self.batch_bytes).min(MAX_BATCH_BYTES);
+            let most = (UPLOAD_GROWTH * self.batch_bytes).min(MAX_BATCH_BYTES);
             self.batch_bytes = fitting.clamp(LEAST_UPLOAD_BYTES, most);
         }
     }

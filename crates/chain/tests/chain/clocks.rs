@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_chain::Role;
-use tidelog_core::{Digest, Timestamp};
+use tidelog_core::{Digest, Timestamp, ValidatorId};
 
 use crate::copy::{Copy, config, today};
 use crate::world::{World, seconds};
@@ -35,7 +35,7 @@ fn a_writer_whose_clock_is_ahead_says_so_and_pays_once_that_is_set_back() {
     copy.clock = today();
     world.run_until(&mut copy, |it| it.is_saved("k"));
     // The batch with the false time is dead, should a validator have kept it.
-    copy.sent.iter().for_each(|batch| drop(world.log.order(world.now, batch)));
+    copy.sent.iter().for_each(|batch| world.log.take(ValidatorId(0), world.now, batch));
     assert_eq!((world.log.count("k"), copy.payer.clock_lead()), (1, None));
 }
 
@@ -63,12 +63,12 @@ fn a_copy_whose_clock_is_ahead_stops_taking_the_chain_from_a_busy_one() {
 #[test]
 fn one_carrier_whose_clock_is_late_makes_no_writer_doubt_its_own() {
     let mut world = World::new();
-    world.clocks[0] = today().minus(Duration::from_hours(1));
+    world.validators[0].clock = today().minus(Duration::from_hours(1));
     let mut copy = world.start(config(0));
     copy.pay(world.now, "k", "data");
     world.run_until(&mut copy, |it| {
         assert_eq!(it.payer.clock_lead(), None);
         it.is_saved("k")
     });
-    assert!(copy.payer.moves() > 0, "the late carrier was never tried");
+    assert!(copy.payer.hedges() > 0, "the late carrier was never tried");
 }

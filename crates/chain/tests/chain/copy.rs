@@ -40,9 +40,12 @@ pub struct Stream {
     pub batches: VecDeque<SignedBatch>,
     /// What it has said, each with the time at which that arrives.
     pub news: Vec<(Duration, CarryEvent)>,
+    /// How many bytes it has received in all, and of the next batch.
     pub received: u64,
-    /// When its lane takes the next batch.
-    pub next_turn: Duration,
+    pub partly: u64,
+    /// What it has received, and not sealed.
+    pub queue: VecDeque<SignedBatch>,
+    pub opened_at: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -54,6 +57,8 @@ pub struct Copy {
     pub questions: BTreeMap<CallId, (ValidatorId, Question)>,
     /// All that it has put on the network.
     pub sent: Vec<SignedBatch>,
+    /// How many questions it has asked, and how many of those were for batches.
+    pub asked: usize,
     pub downloads: usize,
     /// Its wall clock, which stands still unless a test sets it.
     pub clock: Timestamp,
@@ -64,9 +69,21 @@ pub struct Copy {
 impl Copy {
     pub fn new(now: Duration, config: Config) -> Self {
         let payer = Payer::new(now, config.clone(), None, Backlog::default());
-        let (index, streams, questions, sent, downloads, tip, signings) = Default::default();
+        let (index, streams, questions, sent, asked, downloads, tip, signings) = Default::default();
         let clock = today();
-        Self { config, payer, index, streams, questions, sent, downloads, clock, tip, signings }
+        Self {
+            config,
+            payer,
+            index,
+            streams,
+            questions,
+            sent,
+            asked,
+            downloads,
+            clock,
+            tip,
+            signings,
+        }
     }
 
     /// Tells it of the newest epoch of `log`, as a client does before it passes on any proof.
@@ -129,6 +146,14 @@ impl Copy {
         self.offer(now, request(key, data))
     }
 
+    /// Offers new keys in one round.
+    pub fn pay_together(&mut self, now: Duration, keys: &[String], data: &str) {
+        let absent_at = self.tip.unwrap().hash;
+        keys.iter()
+            .for_each(|key| _ = self.payer.handle_request(now, &request(key, data), absent_at));
+        self.drain();
+    }
+
     /// Offers a key with a deadline.
     pub fn pay_by(&mut self, now: Duration, key: &str, not_after: Timestamp) -> Option<Admission> {
         let envelope = Envelope::payment_by(Some(not_after), key.as_bytes(), ["topic"], b"data");
@@ -186,12 +211,13 @@ impl Copy {
                 self.streams.insert(call, Stream { validator, ..Stream::default() });
             }
             Action::Send(call, batch) => {
-                let is_stored = self.signings.iter().any(|it| it.header == batch.header);
+                let is_stored = self.signings.iter().rev().any(|it| it.header == batch.header);
                 assert!(is_stored || batch.bytes.is_empty(), "it is sent before it is stored");
                 self.sent.push(batch.clone());
                 self.streams.get_mut(&call).unwrap().batches.push_back(batch);
             }
             Action::Ask(call, validator, question) => {
+                self.asked += 1;
                 self.downloads += usize::from(matches!(question, Question::Batch(_)));
                 self.questions.insert(call, (validator, question));
             }

@@ -1,10 +1,10 @@
 //! Payments with deadlines (rule T7), and keys that are cancelled on request (rule X10).
 
 use tidelog_chain::{Admission, Config, KeyHash, Role, Verdict};
-use tidelog_core::{Timestamp, ValidatorId};
+use tidelog_core::Timestamp;
 
 use crate::copy::{Copy, config, today};
-use crate::world::{TICK, World, seconds};
+use crate::world::{Conduct, TICK, World, seconds};
 
 fn in_an_hour() -> Timestamp {
     today().plus(seconds(3600))
@@ -142,7 +142,7 @@ fn a_key_that_is_unknown_or_unsigned_is_cancelled_with_no_takeover() {
 fn a_cancellation_kills_the_batch_that_has_its_payment_and_outlasts_a_restart() {
     for restarts in [false, true] {
         let (mut world, mut copy) = writer(config(0));
-        world.withholding.extend((0..4).map(ValidatorId));
+        world.set_all(|it| it.conduct = Conduct::Withholds(2));
         for key in ["a", "b"] {
             copy.pay(world.now, key, "data");
             world.run_for(&mut copy, 2 * TICK);
@@ -152,7 +152,7 @@ fn a_cancellation_kills_the_batch_that_has_its_payment_and_outlasts_a_restart() 
         if restarts {
             copy.restart(world.now);
         }
-        world.withholding.clear();
+        world.set_all(|it| it.conduct = Conduct::Honest);
         settle(&mut world, &mut copy);
         withheld.iter().for_each(|it| _ = world.log.order(world.now, it));
         assert_eq!((copy.is_saved("a"), copy.is_saved("b")), (false, true));

@@ -1,5 +1,6 @@
 //! A log that orders whatever it is given, and answers questions as an honest validator would.
 
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -43,9 +44,22 @@ pub struct Ordered {
     pub at: Duration,
 }
 
+/// What blocks have done with a batch.
+pub enum Fate {
+    Counted(Box<OrderProof>),
+    Parked,
+    Stale(Box<OrderProof>),
+}
+
 #[derive(Clone)]
 pub struct Log {
     last: FullBlock,
+    /// The end of each lane.
+    tips: BTreeMap<ValidatorId, Tip>,
+    /// Every batch that has no slot yet.
+    parked: BTreeMap<Tip, (Header, SignedBatch)>,
+    /// The slot in which each batch counts, or else its last.
+    places: HashMap<PayerHeader, usize>,
     pub slots: Vec<Ordered>,
     /// The rules under which it orders.
     pub counting: Counting<'static>,
@@ -60,8 +74,18 @@ pub struct Log {
 impl Log {
     pub fn new() -> Self {
         let last = FullBlock::genesis(counting().thresholds);
-        let (slots, beat_at, checked_at) = Default::default();
-        Self { last, slots, counting: counting(), cluster: CLUSTER.clone(), beat_at, checked_at }
+        let (tips, parked, places, slots, beat_at, checked_at) = Default::default();
+        Self {
+            last,
+            tips,
+            parked,
+            places,
+            slots,
+            counting: counting(),
+            cluster: CLUSTER.clone(),
+            beat_at,
+            checked_at,
+        }
     }
 
     /// Enters an epoch in which the payer has a new view key, or its first.
@@ -82,34 +106,76 @@ impl Log {
         self.last.block.beat()
     }
 
+    /// Orders a batch that is not parked, and returns the proof of its slot.
     pub fn order(&mut self, at: Duration, signed: &SignedBatch) -> OrderProof {
-        self.order_in(ValidatorId(0), at, signed)
+        let slot = self.slots.len();
+        self.take(ValidatorId(0), at, signed);
+        self.slots[slot].proof.clone()
     }
 
-    pub fn order_in(
-        &mut self,
-        lane: ValidatorId,
-        at: Duration,
-        signed: &SignedBatch,
-    ) -> OrderProof {
-        self.advance(at);
-        let header = Header::carrying(&Tip::none(lane), &signed.header, Digest::ZERO);
-        let (slot, tips) = (self.last.block.end_slot(), self.last.tips.clone());
-        let timestamp = self.checked_at;
-        // Without its account's height, an early batch is stale at once, as one beyond the room is.
+    /// Lets a block take a batch from `lane`.
+    pub fn take(&mut self, lane: ValidatorId, at: Duration, signed: &SignedBatch) {
+        let tip = self.tips.entry(lane).or_insert(Tip::none(lane));
+        let header = Header::carrying(tip, &signed.header, Digest::ZERO);
+        *tip = header.tip();
+        self.parked.insert(*tip, (header, signed.clone()));
+        self.decide(at, header);
+    }
+
+    /// Evicts all that is parked. Nothing more is until the handover.
+    pub fn order_charter(&mut self, at: Duration) {
+        let opening = Header::opening(ValidatorId(0), Generation(1));
+        self.decide(at, Header { part: Some(HeaderPart::Charter(Digest::ZERO)), ..opening });
+    }
+
+    pub fn hand_over(&mut self) {
         self.last.parking = Parking::default();
-        self.last = self.last.child(
-            &self.counting,
-            Digest::ZERO,
-            timestamp,
-            vec![header],
-            tips,
-            [][..].into(),
-        );
-        let proof = self.last.prove(slot, Vec::new()).unwrap();
-        let batch = check(counting().thresholds, &header, signed.bytes.clone()).ok();
-        self.slots.push(Ordered { proof: proof.clone(), batch, at });
-        proof
+    }
+
+    fn decide(&mut self, at: Duration, header: Header) {
+        self.advance(at);
+        let (cut, tips) = ((Digest::ZERO, self.checked_at), self.last.tips.clone());
+        let find = |it: &Parked| Some(self.parked[&it.tip].0);
+        let block = self.last.child_with(&self.counting, cut, &[header], tips, [][..].into(), find);
+        self.last = block.unwrap();
+        for (slot, header) in self.last.slots() {
+            let proof = self.last.prove(slot, Vec::new()).unwrap();
+            let signed = self.parked.remove(&header.tip()).map(|(_, it)| it);
+            if let Some(SignedBatch { header, .. }) = signed
+                && self.places.get(&header).is_none_or(|it| self.slots[*it].proof.before.is_none())
+            {
+                self.places.insert(header, self.slots.len());
+            }
+            let batch = signed.and_then(|it| check(counting().thresholds, header, it.bytes).ok());
+            self.slots.push(Ordered { proof, batch, at });
+        }
+    }
+
+    /// What an honest validator says of a batch that a block has taken, from whichever lane.
+    pub fn fate(&self, batch: &SignedBatch) -> Option<Fate> {
+        let proof =
+            self.places.get(&batch.header).map(|it| Box::new(self.slots[*it].proof.clone()));
+        match proof {
+            Some(proof) if proof.before.is_some() => Some(Fate::Counted(proof)),
+            _ if self.parked.values().any(|(_, it)| it.header == batch.header) => {
+                Some(Fate::Parked)
+            }
+            proof => proof.map(Fate::Stale),
+        }
+    }
+
+    /// How many stale slots have payments.
+    pub fn repeats(&self) -> usize {
+        self.slots
+            .iter()
+            .filter(|it| it.proof.before.is_none() && it.proof.header.length > 0)
+            .count()
+    }
+
+    /// That of the newest batch that counts.
+    pub fn height(&self) -> u64 {
+        let newest = self.chain().next_back().and_then(|it| it.proof.header.payer()?.part.context);
+        newest.map_or(0, |it| it.height)
     }
 
     pub fn row(&self) -> Option<ChainTip> {

@@ -1,5 +1,6 @@
 //! Copies of one account's gateway against a model of the log, which makes real blocks and has no acks.
 
+mod carriers;
 mod clocks;
 mod copy;
 mod cut_over;

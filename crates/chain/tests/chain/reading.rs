@@ -51,7 +51,7 @@ fn a_lone_copy_knows_its_last_batch_after_a_charter_has_dropped_the_key_that_sig
     let mut world = World::new();
     let mut copy = world.start(config(0));
     world.pay(&mut copy, "first");
-    world.proof_delay = [seconds(1); 4];
+    world.set_all(|it| it.proof_delay = seconds(1));
     copy.pay(world.now, "k", "data");
     while world.log.count("k") == 0 {
         world.tick(&mut [&mut copy]);

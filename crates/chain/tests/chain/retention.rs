@@ -217,12 +217,12 @@ fn a_standby_that_takes_over_tells_of_the_quiet_time_that_it_has_seen() {
 #[test]
 fn a_writer_that_was_cut_off_ages_no_key_by_the_time_for_which_it_lacked_the_outcome() {
     let (mut world, mut writer) = paid(Duration::ZERO);
-    world.proof_delay = [WEEK; 4];
+    world.set_all(|it| it.proof_delay = WEEK);
     world.tamper = |_, _, answer| *answer = Answer::List(None);
     writer.pay(world.now, "late", "data");
     world.run_for(&mut writer, 3 * KEEP);
     assert!(writer.outcome("late").is_none() && world.log.count("late") == 1);
-    world.proof_delay = [Duration::ZERO; 4];
+    world.set_all(|it| it.proof_delay = Duration::ZERO);
     world.tamper = |_, _, _| ();
     world.run_until(&mut writer, |it| it.is_saved("late"));
     world.run_for(&mut writer, KEEP / 2);

@@ -1,4 +1,4 @@
-//! Random schedules. Copies are forked, restarted and emptied at any step, while validators reorder,
+//! Random schedules. Copies are forked, restarted and emptied at any step, while validators shuffle,
 //! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
 //! blocks are checked or not. In others, a thief signs false times, or charters list parties and
 //! rotate view keys. `SEEDS=20000` tries more of them.
@@ -9,10 +9,12 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{Answer, Config, Question, Request, Verdict};
-use tidelog_core::{Batch, CarryEvent, Digest, DropReason, Meaning, Placement, SignedBatch};
+use tidelog_core::{
+    Batch, CarryEvent, Digest, DropReason, Meaning, Placement, SignedBatch, ValidatorId,
+};
 
 use crate::copy::{Copy, KEEP, config, today};
-use crate::log::{counting, signer};
+use crate::log::{Fate, counting, signer};
 use crate::parties::LAST_EPOCH;
 use crate::world::{World, seconds};
 
@@ -97,7 +99,7 @@ impl Schedule {
     fn set_clocks(&mut self) {
         let clock = today().plus(self.world.now);
         self.copies.iter_mut().for_each(|it| it.clock = clock);
-        self.world.clocks.fill(clock);
+        self.world.set_all(|it| it.clock = clock);
         let is_checked = self.world.log.checked_at.is_some() != self.random.random_bool(0.02);
         self.world.log.checked_at = is_checked.then_some(clock);
     }
@@ -129,31 +131,43 @@ impl Schedule {
         // Until it hears of a charter, a copy goes on sending what it has sealed for the former one.
         let is_deaf = copies[place].config.cluster.epoch() < world.log.cluster.epoch();
         let Copy { streams, payer, .. } = &mut copies[place];
-        let Some((call, stream)) = streams.iter_mut().choose(random) else { return };
-        let mut tell = |event| payer.handle_event(world.now, *call, event);
-        tell(CarryEvent::Advice(world.advice[0]));
-        while let Some(batch) = stream.batches.pop_front() {
-            let digest = batch.header.digest(&counting());
-            tell(CarryEvent::Dispersed(digest));
-            match random.random_range(0..40) {
-                0 => {}
-                1 => tell(CarryEvent::Dropped(digest, DropReason::Void)),
-                2 => tell(CarryEvent::Dropped(digest, DropReason::TooLarge)),
-                3 => drop(world.log.order(world.now, &batch)),
-                _ => {
-                    let ordered =
-                        CarryEvent::Ordered(digest, world.log.order(world.now, &batch).into());
-                    stream.news.push((world.now, ordered));
-                }
+        for (call, stream) in streams.iter_mut() {
+            if random.random_bool(0.4) {
+                continue;
             }
-            seen.push(batch);
-        }
-        stream
-            .news
-            .extract_if(.., |_| !is_deaf && random.random_bool(0.7))
-            .for_each(|(_, event)| tell(event));
-        if random.random_bool(0.02) {
-            payer.handle_failure(world.now, *call);
+            let mut tell = |event| payer.handle_event(world.now, *call, event);
+            tell(CarryEvent::Advice(world.validators[0].advice));
+            if random.random_bool(0.2) {
+                stream.batches.make_contiguous().shuffle(random);
+            }
+            while let Some(batch) = stream.batches.pop_front() {
+                let digest = batch.header.digest(&counting());
+                let claims = [CarryEvent::Dispersed, CarryEvent::Certified, CarryEvent::Parked];
+                claims[..random.random_range(0..=3)].iter().for_each(|claim| tell(claim(digest)));
+                match random.random_range(0..40) {
+                    0 => {}
+                    1 => tell(CarryEvent::Dropped(digest, DropReason::Void)),
+                    2 => tell(CarryEvent::Dropped(digest, DropReason::TooLarge)),
+                    3 => world.log.take(stream.validator, world.now, &batch),
+                    _ => {
+                        world.log.take(stream.validator, world.now, &batch);
+                        stream.queue.push_back(batch.clone());
+                    }
+                }
+                seen.push(batch);
+            }
+            stream.queue.retain(|batch| match world.log.fate(batch) {
+                Some(Fate::Counted(proof) | Fate::Stale(proof))
+                    if !is_deaf && random.random_bool(0.7) =>
+                {
+                    tell(CarryEvent::Ordered(batch.header.digest(&counting()), proof));
+                    false
+                }
+                _ => true,
+            });
+            if random.random_bool(0.01) {
+                payer.handle_failure(world.now, *call);
+            }
         }
     }
 
@@ -197,7 +211,7 @@ impl Schedule {
         let recent =
             if self.random.random_bool(0.8) { self.seen.len().saturating_sub(10) } else { 0 };
         if let Some(batch) = self.seen[recent..].choose(&mut self.random) {
-            self.world.log.order(self.world.now, batch);
+            self.world.log.take(ValidatorId(0), self.world.now, batch);
         }
     }
 
@@ -217,10 +231,10 @@ impl Schedule {
     /// With honest validators, each copy in turn finishes its keys, though all that was withheld is released.
     fn finish(&mut self) {
         if self.has_deadlines {
-            self.world.log.checked_at = Some(self.world.clocks[0]);
+            self.world.log.checked_at = Some(self.world.validators[0].clock);
         }
         for batch in &self.seen {
-            self.world.log.order(self.world.now, batch);
+            self.world.log.take(ValidatorId(0), self.world.now, batch);
         }
         for copy in &mut self.copies {
             if copy.config.signer.number().0 < self.signing_key.into() {

@@ -12,7 +12,7 @@ use crate::copy::{Copy, config, request};
 use crate::log::{ACCOUNT, CLUSTER};
 use crate::parties::{PAYEE, PAYER, keyring, view_key};
 use crate::traps::append;
-use crate::world::{World, seconds};
+use crate::world::{Conduct, World, seconds};
 
 fn sealed_world() -> World {
     let mut world = World::new();
@@ -49,7 +49,7 @@ fn no_key_and_no_data_leaves_a_copy_in_the_clear_and_a_standby_reads_both() {
 #[test]
 fn a_batch_that_threads_share_is_read_like_any_other() {
     let mut world = sealed_world();
-    world.advice.iter_mut().for_each(|it| (it.bytes, it.count) = (4_000_000, 5000));
+    world.set_all(|it| (it.advice.bytes, it.advice.count) = (4_000_000, 5000));
     let mut copy = world.start(config(0));
     (0..5000).for_each(|key| _ = copy.pay(world.now, &key.to_string(), "data"));
     world.run_until(&mut copy, |it| it.payer.pending().is_empty());
@@ -65,7 +65,7 @@ fn a_batch_that_is_held_back_over_several_charters_never_counts_and_its_key_is_p
         let mut world = if is_sealed { sealed_world() } else { World::new() };
         let mut copy = world.start(config(0));
         world.pay(&mut copy, "first");
-        world.withholding = (0..4).map(ValidatorId).collect();
+        world.set_all(|it| it.conduct = Conduct::Withholds(2));
         copy.sent.clear();
         copy.pay(world.now, "k", "data");
         world.run_until(&mut copy, |it| !it.sent.is_empty());
@@ -74,7 +74,7 @@ fn a_batch_that_is_held_back_over_several_charters_never_counts_and_its_key_is_p
             world.log.change_parties();
             assert_eq!(world.log.order(world.now, &held).kind(), SlotKind::Stale);
         }
-        world.withholding.clear();
+        world.set_all(|it| it.conduct = Conduct::Honest);
         world.run_until(&mut copy, |it| it.is_saved("k"));
         assert_eq!(world.log.order(world.now, &held).kind(), SlotKind::Stale);
         assert_eq!(world.log.count("k"), 1);
@@ -88,7 +88,7 @@ fn a_restart_under_a_later_charter_makes_a_batch_again_as_it_was_sealed() {
     let mut copy = world.start(config(0));
     world.pay(&mut copy, "first");
     copy.sent.clear();
-    world.withholding = (0..4).map(ValidatorId).collect();
+    world.set_all(|it| it.conduct = Conduct::Withholds(2));
     copy.pay(world.now, "k", "data");
     world.run_until(&mut copy, |it| !it.sent.is_empty());
     world.log.order(world.now, &copy.sent[0]);
@@ -96,7 +96,7 @@ fn a_restart_under_a_later_charter_makes_a_batch_again_as_it_was_sealed() {
     copy.config.cluster = world.log.cluster.clone();
     copy.restart(world.now);
     assert_eq!(copy.payer.unanswered(), 1);
-    world.withholding.clear();
+    world.set_all(|it| it.conduct = Conduct::Honest);
     world.run_until(&mut copy, |it| it.is_saved("k"));
     assert_eq!((world.log.count("k"), copy.downloads), (1, 0));
 }

@@ -5,7 +5,7 @@ use tidelog_core::*;
 
 use crate::copy::{Copy, KEEP, config, request, today};
 use crate::log::{CLUSTER, counting, signer};
-use crate::world::{TICK, World, seconds};
+use crate::world::{Conduct, TICK, World, seconds};
 
 /// Orders a batch that the holder of the first key has signed onto the chain's end.
 pub fn append(world: &mut World, elapsed: u64, batch: &Batch, spoil: impl Fn(&mut SignedBatch)) {
@@ -13,6 +13,7 @@ pub fn append(world: &mut World, elapsed: u64, batch: &Batch, spoil: impl Fn(&mu
     let placement = Placement {
         elapsed,
         timestamp: today(),
+        height: world.log.height() + 1,
         ..Placement::takeover(row.term.counter, row.chain)
     };
     let mut signed = signer(0).sign(&world.log.counting, placement, batch);
@@ -80,7 +81,7 @@ fn an_order_proof_without_the_mark_saves_nothing() {
     world.run_for(&mut copy, TICK * 2);
     copy.pay(world.now, "k", "data");
     append(&mut world, 0, &batch_of("another copy's"), |_| ());
-    let (&call, stream) = copy.streams.iter_mut().next().unwrap();
+    let (&call, stream) = copy.streams.iter_mut().find(|it| !it.1.batches.is_empty()).unwrap();
     let batch = stream.batches.pop_front().unwrap();
     let stale = world.log.order(world.now, &batch).into();
     let event = CarryEvent::Ordered(batch.header.digest(&counting()), stale);
@@ -97,14 +98,14 @@ fn a_key_is_cancelled_only_by_a_cancellation_that_counts() {
     let mut other = world.start(config(0));
     let mut copy = world.start(Config { deadline: Some(seconds(1)), ..config(0) });
     world.pay(&mut copy, "first");
-    world.withholding.insert(ValidatorId(0));
+    world.validators[0].conduct = Conduct::Withholds(2);
     copy.pay(world.now, "k", "data");
     let (takeovers, term) = (world.log.takeovers(), copy.payer.tip().unwrap().term);
     world.run_until(&mut copy, |it| it.payer.tip().unwrap().term > term);
     assert_eq!((world.log.takeovers(), copy.outcome("k")), (takeovers + 1, None));
 
     // Its batch is dead, and yet another copy can still pay the key.
-    world.withholding.clear();
+    world.set_all(|it| it.conduct = Conduct::Honest);
     world.void_lanes();
     world.pay(&mut other, "k");
     world.run_until(&mut copy, |it| it.outcome("k").is_some());
@@ -116,10 +117,10 @@ fn a_cancelled_key_is_paid_by_no_copy_and_no_withheld_batch() {
     let mut world = World::new();
     let mut copy = world.start(Config { deadline: Some(seconds(1)), ..config(0) });
     world.pay(&mut copy, "first");
-    world.withholding.insert(ValidatorId(0));
+    world.validators[0].conduct = Conduct::Withholds(2);
     let mut resumed = copy.clone();
     world.pay(&mut copy, "k");
-    copy.sent.iter().for_each(|batch| drop(world.log.order(world.now, batch)));
+    copy.sent.iter().for_each(|batch| world.log.take(ValidatorId(0), world.now, batch));
     world.pay(&mut resumed, "k");
     assert!(!copy.is_saved("k") && resumed.outcome("k") == copy.outcome("k"));
     assert_eq!(world.log.count("k"), 1);
@@ -227,7 +228,7 @@ fn a_slot_that_a_list_names_falsely_costs_only_time() {
 #[test]
 fn no_batch_is_too_large_for_one_grpc_page_whatever_the_advice() {
     let mut world = World::new();
-    world.advice.iter_mut().for_each(|it| (it.bytes, it.count) = (4_000_000, 100_000));
+    world.set_all(|it| (it.advice.bytes, it.advice.count) = (4_000_000, 100_000));
     let (mut copy, data) = (world.start(config(0)), "x".repeat(250));
     for key in 0..150_000 {
         copy.payer.handle_request(world.now, &request(&key.to_string(), &data), Digest::ZERO);

@@ -80,13 +80,19 @@ impl Calls {
                 self.open.insert(id, Call { task: task.abort_handle(), validator, batches: None });
             }
             Action::Send(id, batch) => {
-                tracing::trace!(call = id.0, "sends a batch of {} bytes", batch.bytes.len());
-                if let Some(Call { batches: Some(batches), .. }) = self.open.get(&id) {
+                if let Some(Call { batches: Some(batches), validator, .. }) = self.open.get(&id) {
+                    let (height, bytes) =
+                        (batch.header.part.context.map(|it| it.height), batch.bytes.len());
+                    tracing::trace!(call = id.0, %validator, height, bytes, "sends a batch");
                     // If the stream has broken, news of that is under way.
                     let _ = batches.send(batch);
                 }
             }
-            Action::Close(id) => drop(self.open.remove(&id)),
+            Action::Close(id) => {
+                if let Some(Call { batches: Some(_), validator, .. }) = &self.open.remove(&id) {
+                    tracing::trace!(call = id.0, %validator, "closes a stream");
+                }
+            }
         }
     }
 

@@ -75,7 +75,7 @@ pub struct Session {
     opened: Instant,
     ticked_at: Duration,
     caught_up_at: Duration,
-    counted_moves: u64,
+    counted_hedges: u64,
     /// What this round tells callers, once it is committed.
     releases: Vec<Release>,
     has_shown_pending: bool,
@@ -126,7 +126,7 @@ impl Session {
             opened,
             ticked_at: now,
             caught_up_at: now,
-            counted_moves: 0,
+            counted_hedges: 0,
             releases: Vec::new(),
             has_shown_pending: false,
         })
@@ -457,8 +457,9 @@ impl Session {
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
             self.caught_up_at = now;
         }
-        let moves = self.payer.moves();
-        self.metrics.moves.inc_by(moves - std::mem::replace(&mut self.counted_moves, moves));
+        let hedges = self.payer.hedges();
+        self.metrics.hedges.inc_by(hedges - std::mem::replace(&mut self.counted_hedges, hedges));
+        self.metrics.gauges.carriers.set(self.payer.carriers() as i64);
         if now >= self.ticked_at + TICK {
             self.tick(now)?;
         }
@@ -570,9 +571,5 @@ fn announce(before: Option<&State>, state: &State) {
         (None, Some(stall)) => tracing::warn!("{stall}"),
         (Some(_), None) if state.role != Role::CutOff => tracing::info!("payments go on"),
         _ => {}
-    }
-    if let Some(carrier) = state.carrier.filter(|it| before.and_then(|it| it.carrier) != Some(*it))
-    {
-        tracing::debug!("validator {carrier} carries the batches");
     }
 }

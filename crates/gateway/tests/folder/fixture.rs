@@ -312,13 +312,11 @@ impl Gateway {
             Action::Open(call, _) => {
                 let (interval, bytes) = (Duration::ZERO, 1_000_000);
                 let advice = Advice {
-                    bytes_per_s: u64::MAX,
-                    is_crowded: false,
                     interval,
                     bytes,
                     count: 250,
                     largest_bytes: bytes,
-                    block: Default::default(),
+                    gives_notice: false,
                 };
                 payer.handle_event(now, call, CarryEvent::Advice(advice));
             }

@@ -197,7 +197,6 @@ impl Permit {
         Advice {
             bytes: advice.bytes.min(most(entry.submit_bytes_per_s)),
             count: advice.count.min(most(entry.submit_transactions_per_s)),
-            bytes_per_s: advice.bytes_per_s.min(entry.submit_bytes_per_s.unwrap_or(u64::MAX)),
             ..advice
         }
     }

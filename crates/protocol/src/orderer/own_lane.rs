@@ -138,18 +138,13 @@ impl OwnLane<'_> {
     pub fn advise(&mut self, stream: StreamId) {
         let (largest_bytes, largest_count) = largest_carried(self.cx.env.own_quota());
         let (bytes, count) = self.policy.advised_size(&self.cx.env);
-        let mut advice = Advice {
+        let advice = Advice {
             interval: self.policy.advised_interval(&self.cx.env, stream),
             bytes: bytes.min(largest_bytes as usize) as u32,
             count: count.min(largest_count) as u32,
-            bytes_per_s: self.cx.env.own_quota().bytes_per_s,
-            is_crowded: false,
             largest_bytes,
-            block: self.ledger.head().block.number,
+            gives_notice: self.epochs.is_some_and(|it| it.is_unsteady(self.cx.now())),
         };
-        // A rate of 0 gives notice (rule H14).
-        let gives_notice = self.epochs.is_some_and(|it| it.is_unsteady(self.cx.now()));
-        advice.bytes_per_s = if gives_notice { 0 } else { advice.bytes_per_s.max(1) };
         self.cx.emit(Event::Carried(stream, CarryNews::Advice(advice)));
     }
 

@@ -64,8 +64,8 @@ impl Cluster {
     }
 
     /// How often a gateway has left a validator that carried its batches.
-    pub fn moves(&self, gateway: u64) -> u64 {
-        self.world.gateways[&gateway].machine.moves()
+    pub fn hedges(&self, gateway: u64) -> u64 {
+        self.world.gateways[&gateway].machine.hedges()
     }
 
     /// How many payments readers have found, once all that gateways have answered is checked against those.

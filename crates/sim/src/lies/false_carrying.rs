@@ -60,8 +60,7 @@ impl FalseCarrying {
             _ => (advice.bytes, u32::MAX),
         };
         let (bytes, count, largest_bytes) = (size, size, size);
-        let (bytes_per_s, block, crowded) = (u64::MAX, u64::MAX, size == 0);
-        *advice = Advice { interval_us, bytes, count, largest_bytes, block, bytes_per_s, crowded };
+        *advice = Advice { interval_us, bytes, count, largest_bytes, gives_notice: false };
         Some(())
     }
 

@@ -26,7 +26,7 @@ pub(super) fn advise(misbehaviour: &Misbehaviour, response: &mut CarryResponse) 
     if let Some(carry_response::Event::Advice(it)) = &mut response.event
         && misbehaviour.is_on(&Lie::Lure)
     {
-        (it.interval_us, it.bytes_per_s, it.crowded) = (0, u64::MAX, false);
+        (it.interval_us, it.gives_notice) = (0, false);
         (it.bytes, it.count, it.largest_bytes) = (u32::MAX, u32::MAX, u32::MAX);
     }
 }

@@ -40,6 +40,8 @@ pub(super) struct Call {
     headers: Option<BTreeMap<Digest, PayerHeader>>,
     /// Those that the orderer has called parked, and not yet ordered.
     parked: Vec<Digest>,
+    /// The sum of their lengths.
+    received: u64,
     owed: Vec<(Slot, Owed)>,
 }
 
@@ -127,8 +129,10 @@ impl World {
         headers: Option<BTreeMap<Digest, PayerHeader>>,
     ) {
         let orderer = self.hosts[host].orderers;
-        self.calls
-            .insert(id, Call { host, orderer, headers, parked: Vec::new(), owed: Vec::new() });
+        self.calls.insert(
+            id,
+            Call { host, orderer, headers, parked: Vec::new(), received: 0, owed: Vec::new() },
+        );
         self.tend(id);
     }
 
@@ -174,8 +178,12 @@ impl World {
         let verifier = self.truth.epochs.keys(self.hosts[host].epoch_number()).verifier.clone();
         let counting = Counting::of(&*verifier);
         let digest = batch.header.digest(&counting);
-        let headers = self.calls.get_mut(&id).and_then(|it| it.headers.as_mut());
-        headers.map(|it| it.insert(digest, batch.header));
+        if let Some(Call { headers: Some(headers), received, .. }) = self.calls.get_mut(&id) {
+            headers.insert(digest, batch.header);
+            *received += batch.bytes.len() as u64;
+            let event = CarryEvent::Received(*received);
+            self.tell_stream(id, event);
+        }
         match (
             CheckedBatch::new(&counting, batch),
             self.slot_that_counts(host, &batch.header, digest),

@@ -44,7 +44,7 @@ fn fail_over(seed: u64) -> (u64, Vec<&'static str>) {
     assert_eq!(cluster.run_until_quiet().payments_read(), u64::from(KEYS) + 1, "seed {seed}");
     let (to_write, to_repack) = cluster.takeovers(standby);
     assert!(
-        to_write <= 2 && to_repack <= cluster.moves(standby),
+        to_write <= 2 && to_repack <= cluster.hedges(standby),
         "seed {seed}: {to_write}, {to_repack}"
     );
     (to_write, cluster.lies_told().into_keys().collect())

@@ -26,7 +26,7 @@ async fn restarts_and_a_hung_or_dead_validator_cost_a_lone_gateway_no_download()
 
     cluster.signal(0, Signal::STOP);
     join_all(keys("hung").iter().map(|key| app.pay(key, "", "10"))).await;
-    assert!(app.metric("moves_total").await > 0);
+    assert!(app.metric("hedges_total").await > 0);
     cluster.signal(0, Signal::CONT);
     cluster.until_voting(0);
 

@@ -1,0 +1,164 @@
+//! Which carrier gets the next batch (rule X22).
+//!
+//! Each has a **cost**, which is about how much longer the batch would take there than at an idle
+//! home. Home costs least until it is busy or late. So a small firm uses one lane, and a large one
+//! as many as its load needs, without an estimate of any rate.
+
+use std::time::Duration;
+
+use tidelog_core::Room;
+
+use super::flights::{Flights, Sending, Stage};
+use super::network::Network;
+use super::parameters::*;
+use super::pool::Pool;
+use super::stream::Stream;
+
+/// The keys that a writer has in no batch.
+#[derive(Clone, Copy, Debug)]
+pub struct Unsigned {
+    /// Since when the oldest has waited.
+    pub since: Duration,
+    pub count: usize,
+    pub mean_bytes: usize,
+}
+
+/// All that the choice depends on.
+pub struct Choice<'a> {
+    pub now: Duration,
+    pub network: &'a Network,
+    pub pool: &'a Pool,
+    pub flights: &'a Flights,
+    /// How long a certificate and a proof have lately taken.
+    pub usual_certificate: Duration,
+    pub usual_save: Duration,
+    pub least_service: Duration,
+    /// What the account may have parked.
+    pub room: Room,
+}
+
+impl<'a> Choice<'a> {
+    /// The stream for a new batch of these `unsigned` keys, unless it is better to wait.
+    pub fn for_keys(
+        &self,
+        unsigned: &Unsigned,
+        is_fit: impl Fn(&Stream) -> bool,
+    ) -> Option<&'a Stream> {
+        let bytes = unsigned.count.saturating_mul(unsigned.mean_bytes);
+        let cost = |stream: &Stream| {
+            // The keys that do not fit go on waiting.
+            let (most_bytes, most) = advised_size(stream);
+            let taken = (most_bytes as f64 / bytes as f64).min(most as f64 / unsigned.count as f64);
+            self.cost(stream, false) + (self.now - unsigned.since).mul_f64((1.0 - taken).max(0.0))
+        };
+        let size =
+            |stream: &Stream| bytes.min(advised_size(stream).0).min(stream.window.batch_bytes());
+        self.best(self.flights.0.len(), size, is_fit, cost)
+    }
+
+    /// The same for another sending of the flight at `place`.
+    pub fn for_flight(&self, place: usize) -> Option<&'a Stream> {
+        let size = |_: &Stream| self.flights.0[place].bytes();
+        self.best(place, size, |it| self.may_take(place, it), |it| self.cost(it, true))
+    }
+
+    /// The best stream that lacks the oldest flight, whether or not it has room.
+    pub fn for_oldest(&self) -> Option<&'a Stream> {
+        self.usable().filter(|it| self.may_take(0, it)).min_by_key(|it| self.cost(it, true))
+    }
+
+    fn may_take(&self, place: usize, stream: &Stream) -> bool {
+        let flight = &self.flights.0[place];
+        !flight.is_at(stream.validator) && !flight.refusers.contains(&stream.validator)
+    }
+
+    fn usable(&self) -> impl Iterator<Item = &'a Stream> {
+        self.pool.streams().iter().filter(|it| {
+            self.pool.is_alive(self.now, it) && !self.network.is_resting(self.now, it.validator)
+        })
+    }
+
+    /// The cheapest stream for a batch at `place` in the chain, if that has room.
+    fn best(
+        &self,
+        place: usize,
+        size: impl Fn(&Stream) -> usize,
+        is_fit: impl Fn(&Stream) -> bool,
+        cost: impl Fn(&Stream) -> Duration,
+    ) -> Option<&'a Stream> {
+        let offers = self.usable().filter(|it| is_fit(it)).map(|stream| {
+            let is_free = self.has_room(stream);
+            let may_follow = self.may_follow(place, size(stream), stream);
+            let waits = FULL * u32::from(!is_free) + OUT_OF_LINE * u32::from(!may_follow);
+            (cost(stream) + waits, is_free && may_follow, stream)
+        });
+        let (_, is_ready, stream) = offers.min_by_key(|(cost, ..)| *cost)?;
+        (is_ready && (place == 0 || !self.is_own_link_full(stream))).then_some(stream)
+    }
+
+    fn has_room(&self, stream: &Stream) -> bool {
+        let queued = self.flights.on(stream.id).filter(|it| it.stage == Stage::Received);
+        queued.count() < MOST_QUEUED && stream.has_room(self.now)
+    }
+
+    /// Whether a batch of so many `bytes` at `place` will count if it goes on `stream`. Unless it is
+    /// behind all its predecessors there, all but the oldest may have to be parked (rule X21).
+    fn may_follow(&self, place: usize, bytes: usize, stream: &Stream) -> bool {
+        let open = self.flights.0[..place].iter().filter(|it| it.counted_at.is_none());
+        let lengths = open.map(|it| it.bytes()).chain([bytes]).skip(1);
+        self.room.holds(lengths.map(|it| it as u32))
+            || self.flights.are_in_line_on(stream.id, place)
+    }
+
+    /// Whether uploads to several carriers are late or under way, and nothing has got past them.
+    /// One to `next` would then only share the gateway's own link with those.
+    fn is_own_link_full(&self, next: &Stream) -> bool {
+        let is_uploading = |stream: &&Stream| {
+            let mut uploads = self.flights.on(stream.id).filter(|it| it.stage == Stage::Sent);
+            stream.late_at().is_some() && uploads.all(|it| it.overtaken.is_none())
+        };
+        let uploading = Vec::from_iter(self.usable().filter(is_uploading));
+        uploading.iter().filter(|it| it.late_at() <= Some(self.now)).count() >= MOST_LATE_STREAMS
+            || uploading.iter().filter(|it| it.id != next.id).count() >= MOST_UPLOADING_STREAMS
+    }
+
+    fn cost(&self, stream: &Stream, is_hedge: bool) -> Duration {
+        let (now, standing, sendings) =
+            (self.now, self.pool.standing(stream), self.flights.on(stream.id));
+        let (distance, untried) = match stream.validator == self.network.home() {
+            true => (Duration::ZERO, Duration::ZERO),
+            false => (AWAY + stream.window.round_trip() * 2, UNTRIED_SERVICE),
+        };
+        let queued = sendings.clone().filter(|it| it.stage == Stage::Received);
+        let service = standing.service(now).unwrap_or(untried).max(self.least_service);
+        let service = queued.map(|it| now - it.waits_since).fold(service, Duration::max);
+        let is_at_work = |it: &&Sending| {
+            it.stage < Stage::Certified || now < it.sent_at + self.usual_certificate
+        };
+        let load = service * (1 + sendings.clone().filter(is_at_work).count() as u32);
+        let late_at = sendings.filter_map(|it| self.late_at(it)).chain(stream.late_at()).min();
+        let lateness = late_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
+        let notice = NOTICE * u32::from(stream.has_given_notice());
+        distance
+            + load
+            + lateness * LATENESS_WEIGHT
+            + self.pool.penalty(now, stream, is_hedge)
+            + notice
+    }
+
+    /// From when `sending` is a reason to give the next batch to somebody else.
+    fn late_at(&self, sending: &Sending) -> Option<Duration> {
+        let usual = match sending.stage {
+            Stage::Parked | Stage::Counted => None,
+            Stage::Certified => Some(self.usual_save + SAVE_SLACK),
+            _ => Some(self.usual_certificate + CERTIFICATE_SLACK),
+        };
+        let due = usual.map(|it| sending.sent_at + sending.grace + it);
+        due.into_iter().chain(sending.overtaken.map(|(_, at)| at)).min()
+    }
+}
+
+/// The bytes and the keys that the carrier of `stream` wants in a batch at most.
+pub fn advised_size(stream: &Stream) -> (usize, usize) {
+    stream.advice.map_or((0, 0), |it| (it.bytes.min(it.largest_bytes) as usize, it.count as usize))
+}

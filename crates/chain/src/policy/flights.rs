@@ -1,0 +1,292 @@
+//! The unanswered batches, and how far each of their sendings has got (rule X23).
+//!
+//! A late batch does not show whether its carrier is slow or the whole log. So a sending is judged
+//! by others, as TCP's RACK judges a packet: it is **overtaken** once a later one, in another lane,
+//! has got further. In a stall nothing is overtaken.
+
+use std::time::Duration;
+
+use tidelog_core::{Digest, SignedBatch, ValidatorId};
+
+use super::parameters::{SLOWEST_UPLOAD, SMALL_BATCH_BYTES};
+use crate::calls::CallId;
+
+/// All but the last are only the carrier's word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    Sent,
+    Received,
+    Dispersed,
+    Certified,
+    Parked,
+    Counted,
+}
+
+/// One batch on one stream.
+#[derive(Clone, Debug)]
+pub struct Sending {
+    pub call: CallId,
+    pub validator: ValidatorId,
+    /// How many of the stream's bytes end with it.
+    pub end: u64,
+    pub sent_at: Duration,
+    /// How much longer than usual it may take, since its connections have yet to gather speed.
+    pub grace: Duration,
+    pub stage: Stage,
+    /// When its upload is late, and whether it has ended before that.
+    pub upload_due: Duration,
+    pub was_prompt: bool,
+    /// When it was sent, its upload last progressed, or the one before it was dispersed.
+    pub waits_since: Duration,
+    /// The stage that it should have reached by now, and since when.
+    pub overtaken: Option<(Stage, Duration)>,
+    /// When its stream ended. It has a certificate, and so needs its carrier only for the proof.
+    pub orphaned_at: Option<Duration>,
+}
+
+impl Sending {
+    /// For how long it has been overtaken, beyond its grace.
+    pub fn delay(&self, now: Duration) -> Duration {
+        self.overtaken.map_or(Duration::ZERO, |(_, at)| now.saturating_sub(at + self.grace))
+    }
+
+    /// From when the batch no longer relies on it, if others may be ahead for so long a `window`.
+    fn given_up_at(&self, window: Duration) -> Option<Duration> {
+        let orphaned_at = self.orphaned_at.filter(|_| self.stage < Stage::Parked);
+        let overtaken_at = self.overtaken.map(|(_, at)| at + self.grace);
+        Some(orphaned_at.into_iter().chain(overtaken_at).min()? + window)
+    }
+}
+
+/// A batch that may still count, and has no proof yet.
+#[derive(Clone, Debug)]
+pub struct Flight {
+    pub digest: Digest,
+    pub batch: SignedBatch,
+    /// Oldest first. At most one is on each stream.
+    pub sendings: Vec<Sending>,
+    /// When it first had one.
+    pub sent_at: Option<Duration>,
+    /// The streams that still owe an answer for a sending which is no longer waited for.
+    pub written_off: Vec<CallId>,
+    /// How many streams have broken under it.
+    pub breaks: u32,
+    /// Those that have called it too large.
+    pub refusers: Vec<ValidatorId>,
+    /// When a carrier last showed it in a stale slot.
+    pub stale_at: Option<Duration>,
+    /// Since when a later batch has been proven, so that only this one's proof is missing.
+    pub counted_at: Option<Duration>,
+    /// The lane in which it has counted, if a carrier has proved that.
+    pub lane: Option<ValidatorId>,
+}
+
+impl Flight {
+    fn new(digest: Digest, batch: &SignedBatch) -> Self {
+        let (sendings, sent_at, written_off, breaks, refusers, stale_at, counted_at, lane) =
+            Default::default();
+        let batch = batch.clone();
+        Self {
+            digest,
+            batch,
+            sendings,
+            sent_at,
+            written_off,
+            breaks,
+            refusers,
+            stale_at,
+            counted_at,
+            lane,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.batch.bytes.len()
+    }
+
+    pub fn is_at(&self, validator: ValidatorId) -> bool {
+        self.sendings.iter().any(|it| it.validator == validator && it.orphaned_at.is_none())
+    }
+
+    /// From when it relies on none of its sendings.
+    pub fn given_up_at(&self, window: Duration) -> Option<Duration> {
+        let later = |at: Duration, it: &Sending| Some(at.max(it.given_up_at(window)?));
+        self.sendings.iter().try_fold(Duration::ZERO, later)
+    }
+
+    /// Stops waiting for its oldest `count` sendings.
+    pub fn write_off(&mut self, count: usize) {
+        self.written_off.extend(self.sendings.drain(..count).map(|it| it.call));
+    }
+
+    /// Takes out the sending that `call` has answered without a proof, unless that was written off.
+    pub fn take_failed(&mut self, call: CallId) -> Option<Sending> {
+        if let Some(place) = self.written_off.iter().position(|it| *it == call) {
+            self.written_off.swap_remove(place);
+            return None;
+        }
+        self.sendings.extract_if(.., |it| it.call == call).next()
+    }
+}
+
+/// In the order of the chain.
+#[derive(Clone, Debug, Default)]
+pub struct Flights(pub Vec<Flight>);
+
+impl Flights {
+    /// Makes these the flights, and returns those that have ended.
+    pub fn follow(&mut self, batches: &[(Digest, &SignedBatch)]) -> Vec<Flight> {
+        if self.0.iter().map(|it| it.digest).eq(batches.iter().map(|it| it.0)) {
+            return Vec::new();
+        }
+        let mut former = std::mem::take(&mut self.0);
+        for (digest, batch) in batches {
+            let known = former.iter().position(|it| it.digest == *digest);
+            self.0.push(known.map_or_else(|| Flight::new(*digest, batch), |it| former.remove(it)));
+        }
+        former
+    }
+
+    /// Notes that the first `count` have counted, so that their carriers owe their proofs. So does
+    /// one that calls the next parked, since that has no predecessor to wait for.
+    pub fn note_counted(&mut self, now: Duration, count: usize) {
+        for (place, flight) in self.0.iter_mut().enumerate().take(count + 1) {
+            if place < count {
+                flight.counted_at.get_or_insert(now);
+            }
+            for sending in &mut flight.sendings {
+                if place < count || sending.stage == Stage::Parked {
+                    let since = sending.overtaken.map_or(now, |(_, at)| at);
+                    sending.overtaken = Some((Stage::Counted, since));
+                }
+            }
+        }
+    }
+
+    /// Says whether the flight at `place` has been called parked for too long. If so, whatever else
+    /// that carrier calls parked is overtaken too.
+    pub fn doubt_parking(&mut self, place: usize) -> bool {
+        let mut claims = self.0[place].sendings.iter().filter(|it| it.stage == Stage::Parked);
+        let Some(Sending { call, overtaken, .. }) = claims.next_back().cloned() else {
+            return false;
+        };
+        for other in self.0.iter_mut().flat_map(|it| &mut it.sendings) {
+            if (other.call, other.stage, other.orphaned_at) == (call, Stage::Parked, None) {
+                other.overtaken = other.overtaken.or(overtaken);
+            }
+        }
+        true
+    }
+
+    pub fn place_of(&self, digest: &Digest) -> Option<usize> {
+        self.0.iter().position(|it| it.digest == *digest)
+    }
+
+    /// The sendings on the stream `call`.
+    pub fn on(&self, call: CallId) -> impl Iterator<Item = &Sending> + Clone {
+        self.0.iter().flat_map(|it| &it.sendings).filter(move |it| it.call == call)
+    }
+
+    pub fn uses(&self, call: CallId) -> bool {
+        self.on(call).next().is_some()
+    }
+
+    /// Notes that the carrier of `call` has more of the stream's bytes: so many in all.
+    pub fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
+        let mut uploads = Vec::new();
+        for flight in &mut self.0 {
+            let length = flight.bytes();
+            let is_uploading = |it: &&mut Sending| it.call == call && it.stage == Stage::Sent;
+            uploads.extend(flight.sendings.iter_mut().filter(is_uploading).map(|it| (it, length)));
+        }
+        uploads.sort_by_key(|(it, _)| it.end);
+        let mut allowed = Duration::ZERO;
+        for (sending, length) in uploads {
+            // An upload that progresses is not late.
+            allowed += Duration::from_secs_f64(length as f64 / SLOWEST_UPLOAD);
+            sending.waits_since = now.min(sending.sent_at + allowed);
+            if sending.end <= bytes {
+                (sending.stage, sending.waits_since) = (Stage::Received, now);
+                sending.was_prompt = now < sending.upload_due;
+            }
+        }
+    }
+
+    /// Moves the sending of the flight at `place` on `call` to `stage`. If that is news, it returns
+    /// the sending as it was. It overtakes others only once it is `soonest` old.
+    pub fn reach(
+        &mut self,
+        now: Duration,
+        place: usize,
+        call: CallId,
+        (stage, soonest): (Stage, Duration),
+    ) -> Option<Sending> {
+        let Flight { sent_at, lane, .. } = self.0[place];
+        let bytes = self.0[place].bytes();
+        let sending =
+            self.0[place].sendings.iter_mut().find(|it| it.call == call && it.stage < stage)?;
+        let before = sending.clone();
+        sending.stage = stage;
+        sending.overtaken.take_if(|(by, _)| *by <= stage);
+        // Any of a batch's sendings may be the one that a block has taken, unless a proof names it.
+        let is_own = stage == Stage::Certified || lane == Some(before.validator);
+        let sent_at = sent_at.filter(|_| !is_own).unwrap_or(before.sent_at);
+        for flight in &mut self.0 {
+            // A much smaller batch is quicker in any lane.
+            let is_fair = flight.bytes() <= 2 * bytes + SMALL_BATCH_BYTES;
+            for other in &mut flight.sendings {
+                if other.call == call {
+                    // The time behind the stream's own batches is not the carrier's fault.
+                    if before.stage < Stage::Dispersed && other.stage == Stage::Received {
+                        other.waits_since = now;
+                    }
+                } else if is_fair
+                    && stage >= Stage::Certified
+                    && other.sent_at < sent_at
+                    // If both uploads were slow, they have shared the gateway's own link.
+                    && (before.was_prompt || other.stage > Stage::Sent)
+                    && other.stage < stage.min(Stage::Parked)
+                {
+                    other
+                        .overtaken
+                        .get_or_insert((stage.min(Stage::Parked), now.max(sent_at + soonest)));
+                }
+            }
+        }
+        Some(before)
+    }
+
+    /// Notes that the stream `call` has ended. What it has had certified still comes to count, if its
+    /// carrier `is_believed`.
+    pub fn note_closed(&mut self, now: Duration, call: CallId, is_believed: bool) {
+        for flight in &mut self.0 {
+            flight.written_off.retain(|it| *it != call);
+            flight
+                .sendings
+                .retain(|it| it.call != call || (is_believed && it.stage >= Stage::Certified));
+            for sending in flight.sendings.iter_mut().filter(|it| it.call == call) {
+                sending.orphaned_at = Some(now);
+            }
+        }
+    }
+
+    /// Whether the flight at `place` must wait until those before it are dispersed. It may be what
+    /// breaks its streams, and they would be lost with it each time.
+    pub fn is_held_back(&self, place: usize) -> bool {
+        let is_safe = |flight: &Flight| {
+            flight.counted_at.is_some()
+                || flight.sendings.iter().any(|it| it.stage >= Stage::Dispersed)
+        };
+        self.0[place].breaks > 1 && !self.0[..place].iter().all(is_safe)
+    }
+
+    /// Whether the stream `call` has been sent the first `count`, in order, as far as they have not
+    /// counted. The next one then needs no parking there.
+    pub fn are_in_line_on(&self, call: CallId, count: usize) -> bool {
+        let mut open = self.0[..count].iter().filter(|it| it.counted_at.is_none());
+        let next = |last: u64, flight: &Flight| {
+            flight.sendings.iter().find(|it| it.call == call && it.end >= last).map(|it| it.end)
+        };
+        open.try_fold(0, next).is_some()
+    }
+}

@@ -1,0 +1,247 @@
+//! Which streams a writer keeps open (rule X22): those that it uses, its home's, a few to the nearest
+//! others, and two to validators that are too far away to fail with those.
+//!
+//! It finds the near ones by opening streams to many, a few at a time, and timing the first advice.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tidelog_core::{CarryEvent, ValidatorId};
+
+use super::network::Network;
+use super::parameters::*;
+use super::penalty::Penalty;
+use super::standing::Standing;
+use super::stream::Stream;
+use crate::calls::CallId;
+
+#[derive(Clone, Debug, Default)]
+pub struct Pool {
+    /// At most one to each validator.
+    streams: Vec<Stream>,
+    /// Of every validator to which it has had a stream.
+    standings: BTreeMap<ValidatorId, Standing>,
+    /// What is held against all that have not served of late, since several have just failed.
+    /// The nearest may all lie, and to try each would cost a hedge for each.
+    caution: Penalty,
+    /// When the streams are next compared with those that it wants.
+    review_at: Duration,
+}
+
+impl Pool {
+    pub fn streams(&self) -> &[Stream] {
+        &self.streams
+    }
+
+    pub fn get(&self, call: CallId) -> Option<&Stream> {
+        self.streams.iter().find(|it| it.id == call)
+    }
+
+    pub fn get_mut(&mut self, call: CallId) -> Option<&mut Stream> {
+        self.streams.iter_mut().find(|it| it.id == call)
+    }
+
+    pub fn to(&self, validator: ValidatorId) -> Option<&Stream> {
+        self.streams.iter().find(|it| it.validator == validator)
+    }
+
+    pub fn standing(&self, stream: &Stream) -> &Standing {
+        &self.standings[&stream.validator]
+    }
+
+    pub fn standing_mut(&mut self, validator: ValidatorId) -> &mut Standing {
+        self.standings.entry(validator).or_default()
+    }
+
+    /// What is held against the carrier of `stream`. A hedge had better not go to a stranger.
+    pub fn penalty(&self, now: Duration, stream: &Stream, is_hedge: bool) -> Duration {
+        let Standing { penalty, served_at, .. } = self.standing(stream);
+        let is_stranger = served_at.is_none_or(|at| at + MEMORY <= now);
+        let caution = if is_hedge { FAILURE_PENALTY } else { self.caution.get(now) };
+        penalty.get(now) + caution * u32::from(is_stranger)
+    }
+
+    /// Notes that `validator` has held a batch up for so long.
+    pub fn blame(&mut self, now: Duration, validator: ValidatorId, delay: Duration) {
+        self.standing_mut(validator).penalty.raise(now, delay);
+        if delay < FAILURE_PENALTY {
+            return;
+        }
+        self.standing_mut(validator).served_at = None;
+        let failed = self.standings.values().filter(|it| it.penalty.get(now) >= FAILURE_PENALTY);
+        if failed.count() >= FAILURES_FOR_CAUTION || self.caution.is_recent(now) {
+            self.caution.raise(now, CAUTION);
+        }
+    }
+
+    /// Notes that a batch which `validator` was sent at `sent_at` has counted in its lane.
+    pub fn praise(&mut self, now: Duration, validator: ValidatorId, sent_at: Duration) {
+        let standing = self.standing_mut(validator);
+        standing.penalty.lower(sent_at);
+        standing.served_at = Some(now).filter(|_| standing.penalty.get(now) < FAILURE_PENALTY);
+    }
+
+    /// The least time that a carrier is believed to need for a dispersal. One that claimed to need
+    /// none would get all the batches of a large firm.
+    pub fn least_service(&self, now: Duration) -> Duration {
+        let times = self.streams.iter().filter_map(|it| self.standing(it).service(now));
+        let mut times = Vec::from_iter(times);
+        times.sort_unstable();
+        times.get(times.len() / 2).filter(|_| times.len() > 2).map_or(Duration::ZERO, |it| *it / 2)
+    }
+
+    /// The stream to `validator`, which is opened if there is none.
+    pub fn open(&mut self, now: Duration, network: &mut Network, validator: ValidatorId) -> CallId {
+        if let Some(stream) = self.to(validator) {
+            return stream.id;
+        }
+        self.standings.entry(validator).or_default();
+        let stream = Stream::open(now, network, validator);
+        let id = stream.id;
+        self.streams.push(stream);
+        id
+    }
+
+    pub fn close(&mut self, network: &mut Network, call: CallId) -> Option<Stream> {
+        let stream = self.streams.extract_if(.., |it| it.id == call).next()?;
+        network.close(call);
+        self.review_at = Duration::ZERO;
+        Some(stream)
+    }
+
+    /// Notes that the stream `call` has brought `event`, and returns its validator if it is open.
+    pub fn hear(&mut self, now: Duration, call: CallId, event: &CarryEvent) -> Option<ValidatorId> {
+        let stream = self.streams.iter_mut().find(|it| it.id == call)?;
+        let (standing, silence) =
+            (self.standings.get_mut(&stream.validator)?, now - stream.heard_at);
+        if let CarryEvent::Advice(advice) = event {
+            if stream.advice.replace(*advice).is_none() {
+                let latency = standing.note_latency(now, now - stream.opened_at);
+                stream.window.note_round_trip(latency / 2);
+                self.review_at = Duration::ZERO;
+            }
+            standing.silence.answered(silence);
+        }
+        stream.note_heard(now);
+        Some(stream.validator)
+    }
+
+    /// Whether `stream` has been answered, and its carrier has not fallen silent since.
+    pub fn is_alive(&self, now: Duration, stream: &Stream) -> bool {
+        stream.advice.is_some() && now < self.silent_at(stream)
+    }
+
+    fn silent_at(&self, stream: &Stream) -> Duration {
+        stream.heard_at + self.standing(stream).silence.get()
+    }
+
+    /// When `stream` is given up in any case, since its connection may be what is dead.
+    fn dead_at(&self, stream: &Stream) -> Duration {
+        self.silent_at(stream) + RECONNECT_AFTER
+    }
+
+    /// The streams to give up for their silence. The fault may be the gateway's own link, so one
+    /// that `is_busy` goes early only if another validator does answer.
+    pub fn silent(&mut self, now: Duration, is_busy: impl Fn(CallId) -> bool) -> Vec<CallId> {
+        let is_steady = |it: &Stream| self.is_alive(now, it) && it.steady_since + STEADY <= now;
+        let is_heard = self.streams.iter().any(is_steady);
+        let is_over = |it: &&Stream| match is_heard && it.advice.is_some() && is_busy(it.id) {
+            true => self.silent_at(it) <= now,
+            false => self.dead_at(it) <= now,
+        };
+        let silent =
+            Vec::from_iter(self.streams.iter().filter(is_over).map(|it| (it.id, it.validator)));
+        for (_, validator) in &silent {
+            let silence = &mut self.standing_mut(*validator).silence;
+            // Among those that answer, a long patience would only delay the next hedge.
+            if !is_heard || silence.get() < LONGEST_SILENCE {
+                silence.grow(SAVE_PATIENCE_STEP);
+            }
+        }
+        silent.into_iter().map(|(call, _)| call).collect()
+    }
+
+    /// Opens the streams that it wants, and closes the others unless one `is_busy`.
+    pub fn review(
+        &mut self,
+        now: Duration,
+        network: &mut Network,
+        is_busy: impl Fn(CallId) -> bool,
+    ) {
+        if now < self.review_at && !self.streams.is_empty() {
+            return;
+        }
+        let is_used =
+            |it: &Stream| is_busy(it.id) || it.used_at.is_some_and(|at| now < at + MEMORY);
+        let spares = self.spares(now, network, is_used);
+        let is_kept = |it: &Stream| {
+            let is_spare = spares.contains(&it.validator) && now < self.standing(it).survey_at;
+            let is_wanted = it.validator == network.home() || is_spare;
+            is_wanted || it.advice.is_none() || is_used(it)
+        };
+        for call in Vec::from_iter(self.streams.iter().filter(|it| !is_kept(it)).map(|it| it.id)) {
+            self.close(network, call);
+        }
+        let unanswered = self.streams.iter().filter(|it| it.advice.is_none()).count();
+        let surveyed = self.unsurveyed(now, network).take(SURVEY_WIDTH.saturating_sub(unanswered));
+        for validator in Vec::from_iter([network.home()].into_iter().chain(spares).chain(surveyed))
+        {
+            if !network.is_resting(now, validator) {
+                self.open(now, network, validator);
+            }
+        }
+        // After an outage, or beyond those that are surveyed, anybody will do.
+        if !self.streams.iter().any(|it| self.is_alive(now, it)) {
+            let mut open = Vec::from_iter(self.streams.iter().map(|it| it.validator));
+            while open.len() < NEAR_SPARES
+                && let Some(validator) = network.choose(now, None, &open)
+            {
+                self.open(now, network, validator);
+                open.push(validator);
+            }
+        }
+        self.review_at = now + REVIEW_EVERY;
+    }
+
+    /// The validators to which it wants streams besides home and those that are in use.
+    fn spares(
+        &self,
+        now: Duration,
+        network: &Network,
+        is_used: impl Fn(&Stream) -> bool,
+    ) -> Vec<ValidatorId> {
+        let is_free = |id: ValidatorId| {
+            id != network.home()
+                && !self.to(id).is_some_and(|it| is_used(it) || it.has_given_notice())
+        };
+        let present = self.standings.iter().filter(|(id, it)| is_free(**id) && !it.is_absent(now));
+        let mut known = Vec::from_iter(
+            present.filter_map(|(id, it)| Some((it.latency? + it.penalty.get(now), *id))),
+        );
+        known.sort_unstable();
+        let mut spares = Vec::<(Duration, ValidatorId)>::new();
+        for (cost, id) in known {
+            let is_beyond = spares.last().is_some_and(|(last, _)| *last + MUCH_FURTHER < cost);
+            if spares.len() < NEAR_SPARES || (is_beyond && spares.len() < NEAR_SPARES + FAR_SPARES)
+            {
+                spares.push((cost, id));
+            }
+        }
+        spares.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Those whose distance it should measure, or measure again.
+    fn unsurveyed(&self, now: Duration, network: &Network) -> impl Iterator<Item = ValidatorId> {
+        let is_due = move |it: &Standing| it.survey_at <= now && !it.is_absent(now);
+        let is_wanted = move |id: &ValidatorId| {
+            self.to(*id).is_none() && self.standings.get(id).is_none_or(is_due)
+        };
+        network.others().take(SURVEYED).filter(is_wanted)
+    }
+
+    /// The times at which something may become due. The carriers' advice wakes it for the rest.
+    pub fn timeouts(&self) -> impl Iterator<Item = Duration> {
+        let used = self.streams.iter().filter(|it| it.used_at.is_some());
+        used.map(|it| self.silent_at(it)).chain(self.streams.iter().map(|it| self.dead_at(it)))
+    }
+}
