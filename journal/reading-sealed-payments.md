@@ -39,3 +39,16 @@ They are a line of their own, before the page that they open. The checker applie
 so it cannot disclose the two outer slots. A field inside the page would have changed a proof that validators send.
 
 A receipt has its disclosure only in JSON. Gateways' folders keep receipts in postcard, which has no optional fields.
+
+## A reader opens on its own task
+
+A payee may get 30,000 payments of 2 KB a second, so a pool of threads was planned. It was not needed. `tidelog read --current --topic` took this long to verify and print 100,000 such payments from a cluster of `dev`.
+The build was the dev profile, and the machine's 32 cores had a load of about 110, so these times are high.
+
+| payments | wall time, three runs | user time |
+| --- | --- | --- |
+| in the clear | 1.26, 1.33, 1.40 s | 0.83 to 0.93 s |
+| sealed | 1.78, 1.99, 2.00 s | 1.38 to 1.47 s |
+
+So one reader does 50,000 a second or more, and opening takes about 5.5 µs of each, or a sixth of a core at 30,000 a second. The microbenchmark has 2 µs. Each read of a gateway is a task of its own, and takes the keyring's lock once for each slot and reader.
+An opened payment is decrypted straight into the entry's own buffer, which replaces the copy that a clear entry gets.

@@ -11,7 +11,8 @@ use std::sync::LazyLock;
 
 use epochs::{Epochs, approved, handover};
 use tidelog_core::{
-    Account, ApprovedCharter, Charter, Epoch, Handover, HandoverProof, NodeId, OwnKeys, Protocol, Rules, codec,
+    Account, ApprovedCharter, Charter, Digest, Epoch, Handover, HandoverProof, NodeId, OwnKeys,
+    Parties, Party, Protocol, Rules, ViewKey, codec,
 };
 use tidelog_fuzz::{Edit, bend, bend_value};
 
@@ -41,7 +42,15 @@ libfuzzer_sys::fuzz_target!(|edits: Vec<Edit>| {
     }
     let (present, next, approved, proof) = &*TRUTH;
     let mut terms = next.terms().clone();
+    let mut names = Vec::from_iter(terms.payers.iter().map(|it| it.name.clone()));
+    names.dedup();
+    let party = |name: String| {
+        let key = ViewKey { party: name.clone(), secret: Digest::of(name.as_bytes()).0 };
+        Party { topics: vec![format!("DE-{name}*")], name, view_key: key.public() }
+    };
+    let parties = Parties::new(names.into_iter().chain(["payee".into()]).map(party), true).unwrap();
     terms.amend(Protocol::CURRENT, |settings| {
+        settings.parties = parties;
         settings.expelled.insert(NodeId(1));
         settings.key_retention.accounts.extend([(Account(0), 60), (Account(7), 90)]);
     });
