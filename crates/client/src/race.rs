@@ -153,6 +153,11 @@ impl<'a, T> Race<'a, T> {
         }
     }
 
+    /// The log is known to go on beyond all answers so far.
+    pub fn note_overdue(&mut self) {
+        self.sources.handle_overdue(self.waited);
+    }
+
     /// Whether no open request is older than that to `source`.
     pub fn is_oldest(&self, source: NodeId) -> bool {
         self.open.first().is_some_and(|it| it.source == source)

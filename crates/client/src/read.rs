@@ -30,7 +30,8 @@ use crate::{Error, Page};
 
 /// A plain read that lasts this long asks for a head to end at.
 const LONG_READ: Duration = Duration::from_secs(10);
-const END_CHECK: Duration = Duration::from_secs(1);
+/// How often a read that waits looks whether its end is known, or its signers are ahead of it.
+const END_CHECK: Duration = Duration::from_millis(250);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -217,7 +218,14 @@ impl Reader {
                 PageStream::open(validators, source, stub, request.clone(), vetting, keeps_evidence)
             };
             // The end may become known while a liar holds the read.
-            let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else { continue };
+            let Ok(answer) = timeout(END_CHECK, race.next(ask)).await else {
+                if self.read.follow
+                    && self.vetting.as_ref().is_some_and(|it| it.has_word_of(self.next))
+                {
+                    race.note_overdue();
+                }
+                continue;
+            };
             let Some((source, Served { mut page, from, barrier })) = answer? else {
                 // A source that lags does not end a read for which another has proven more.
                 let Some(end) = self.proven_end() else { return Ok(None) };

@@ -144,6 +144,12 @@ impl Vetting {
         self.received.borrow().wanted()
     }
 
+    /// Whether enough signers say that they have attested to `slot` or a later one.
+    pub fn has_word_of(&self, slot: Slot) -> bool {
+        let received = self.received.borrow();
+        received.signers.iter().filter(|it| it.has_passed(slot)).count() >= self.signers.agree()
+    }
+
     /// The read has all slots before `next`.
     pub fn advance_to(&self, next: Slot) {
         if next <= self.received.borrow().next() {

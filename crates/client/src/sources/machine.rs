@@ -115,6 +115,11 @@ impl Sources {
         is_new
     }
 
+    /// The log is known to go on beyond all answers, so silence does not mean that it is idle.
+    pub fn handle_overdue(&mut self, now: Duration) {
+        self.pace.on_overdue(now);
+    }
+
     /// `source` has ended its stream, and so says that the log goes no further.
     pub fn handle_end(&mut self, now: Duration, source: NodeId) {
         if self.close(now, source).is_some() {

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// How long nothing may arrive before another source is asked, and for how long two downloads are compared.
 pub const WINDOW: Duration = Duration::from_secs(2);
+/// The same once it is known that the log is not idle. It holds once after each answer.
+const OVERDUE: Duration = Duration::from_millis(250);
 /// An idle log looks the same as sources that withhold it, so a follower never waits longer than this.
 const LONGEST_SILENCE: Duration = Duration::from_secs(20);
 /// How often a validator that keeps answering is compared with another. That takes a new connection.
@@ -26,6 +28,8 @@ pub struct Pace {
     /// When a request was last opened, first heard or cancelled, and whether an answer has come since the last was opened.
     changed: Duration,
     was_answered: bool,
+    /// Since when it is known that the log goes on beyond the last answer.
+    overdue_since: Option<Duration>,
     /// Requests that were cancelled since the last answer. Each lets the next be silent for longer, since the
     /// client's own link may be what is slow.
     cancelled: u32,
@@ -41,7 +45,10 @@ impl Pace {
         let silence = (WINDOW * (1 + self.cancelled)).min(LONGEST_SILENCE);
         let turn = if self.was_answered && !is_at_mirror { VALIDATOR_TURN } else { WINDOW };
         let repayment = if self.debt > 0 { WAIT_PER_LOSS * self.losses } else { Duration::ZERO };
-        now >= self.changed.max(heard) + silence || heard >= self.changed + turn.max(repayment)
+        let is_overdue = self.overdue_since.is_some_and(|it| now >= it.max(heard) + OVERDUE);
+        (is_overdue && self.was_answered)
+            || now >= self.changed.max(heard) + silence
+            || heard >= self.changed + turn.max(repayment)
     }
 
     pub fn on_asked(&mut self, now: Duration) {
@@ -62,8 +69,12 @@ impl Pace {
         self.debt = self.debt.saturating_sub((time.as_secs_f64() * IDLE_BYTES_PER_SECOND) as u64);
     }
 
+    pub fn on_overdue(&mut self, now: Duration) {
+        self.overdue_since.get_or_insert(now);
+    }
+
     pub fn on_answer(&mut self) {
-        (self.was_answered, self.cancelled) = (true, 0);
+        (self.was_answered, self.cancelled, self.overdue_since) = (true, 0, None);
         self.losses = if self.debt > 0 { self.losses.min(KEPT_LOSSES) } else { 0 };
     }
 
