@@ -7,7 +7,7 @@
 //! Only a proof that leads to its root is taken. So no shard and no other mirror can spoil a page, and
 //! the joined page is verified as if its coordinator had sent all of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,7 +29,7 @@ use crate::validators::Validators;
 
 /// Proofs that take this much longer than usual are asked for elsewhere too, and again after twice that.
 const LATE: Duration = Duration::from_millis(300);
-/// A shard that has failed is not asked for this long.
+/// A shard that has failed or was late is not asked for this long.
 const REST: Duration = Duration::from_secs(3);
 /// How many pages are joined at once, and about how many bytes those may have.
 const WINDOW: (usize, usize) = (16, 8 << 20);
@@ -47,7 +47,7 @@ pub(crate) struct Joiner {
     shards: Vec<(Connection, Mutex<Instant>)>,
     /// What comes from the shards counts as the coordinator's, by which a read compares its sources.
     arrived: Arrived,
-    /// How long a page usually takes to join, and the size of the last.
+    /// How long the shards usually take to answer, and the size of the last page.
     usual: Mutex<(Duration, usize)>,
 }
 
@@ -104,13 +104,19 @@ impl Joiner {
             return Ok(page);
         }
         let rested = (0..self.shards.len()).filter(|it| *self.shards[*it].1.lock() <= began);
-        let mut coming =
-            SelectAll::from_iter(rested.map(|it| self.clone().ask_shard(it, wanted.clone())));
+        let mut silent = BTreeSet::from_iter(rested);
+        let ask =
+            |shard: &usize| sent_by(Some(*shard), self.clone().ask_shard(*shard, wanted.clone()));
+        let (mut coming, mut took) = (SelectAll::from_iter(silent.iter().map(ask)), None);
         let (mut wait, mut mirrors) = (self.usual.lock().0 + LATE, None);
         let mut late_at = began + wait;
         while !missing.is_empty() {
             let proofs = timeout_at(late_at, coming.next()).await;
-            if let Ok(Some(proofs)) = proofs {
+            if let Ok(Some((shard, proofs))) = proofs {
+                if let Some(shard) = shard {
+                    silent.remove(&shard);
+                    took = Some(began.elapsed());
+                }
                 for (slot, proof) in proofs {
                     if missing.get(&slot).is_some_and(|it| self.leads_to(&proof, &it.awaited))
                         && let Some(slot) = missing.remove(&slot)
@@ -124,7 +130,9 @@ impl Joiner {
             match mirrors.get_or_insert_with(|| self.mirrors(has_none).into_iter()).next() {
                 Some(mirror) => {
                     let runs = runs(&wanted, |slot| missing.contains_key(slot));
-                    coming.extend(runs.into_iter().map(|run| self.ask_mirror(mirror, run)));
+                    coming.extend(
+                        runs.into_iter().map(|run| sent_by(None, self.ask_mirror(mirror, run))),
+                    );
                 }
                 None if coming.is_empty() => {
                     return Err(Status::unavailable(format!(
@@ -135,8 +143,12 @@ impl Joiner {
             }
             late_at = Instant::now() + wait;
         }
+        // Later pages wait neither for a shard that has made this one late, nor the longer for it.
+        for shard in silent.into_iter().filter(|_| mirrors.is_some()) {
+            *self.shards[shard].1.lock() = Instant::now() + REST;
+        }
         let mut usual = self.usual.lock();
-        *usual = ((7 * usual.0 + began.elapsed()) / 8, page.encoded_len());
+        *usual = ((7 * usual.0 + took.unwrap_or(usual.0)) / 8, page.encoded_len());
         Ok(page)
     }
 
@@ -200,6 +212,14 @@ impl Joiner {
         });
         proofs.boxed()
     }
+}
+
+/// The same `proofs`, each with the place of the `shard` that sends them, if one does.
+fn sent_by<T: 'static>(
+    shard: Option<usize>,
+    proofs: BoxStream<'static, T>,
+) -> BoxStream<'static, (Option<usize>, T)> {
+    proofs.map(move |it| (shard, it)).boxed()
 }
 
 fn slots(page: &mut api::Page) -> impl Iterator<Item = &mut api::AttestedSlot> {

@@ -26,7 +26,7 @@ async fn read_with(client: &Client, select: Select) -> (Vec<String>, Option<Erro
     }
 }
 
-async fn read(client: &Client) -> Vec<String> {
+pub async fn read(client: &Client) -> Vec<String> {
     let (data, error) = read_with(client, Select::default()).await;
     assert!(error.is_none(), "{error:?}");
     data
@@ -52,7 +52,7 @@ async fn unattested(client: &Client, follow: bool) -> String {
 }
 
 /// Acme pays 1 to `payments`, each in the slot of that number.
-fn honest_log(payments: usize) -> Arc<SignedLog> {
+pub fn honest_log(payments: usize) -> Arc<SignedLog> {
     let batches = (1..=payments).map(|it| batch(&format!("key-{it}"), TOPIC, &it.to_string()));
     log_of(batches.map(|it| (it.clone(), it)))
 }

@@ -140,8 +140,18 @@ pub fn client_with_timeout(
     mirrors: [Conduct; 3],
     options: Options,
 ) -> (Client, Arc<AtomicUsize>) {
-    let serve = |(id, conduct): (u8, Conduct)| {
-        let client = Script::Stream(Box::new(move |request| conduct(id, request))).serve();
+    client_with_shards(log, mirrors, Vec::new(), options)
+}
+
+/// The same, where the first mirror has these `shards`.
+pub fn client_with_shards(
+    log: &Arc<SignedLog>,
+    mirrors: [Conduct; 3],
+    shards: Vec<Script>,
+    options: Options,
+) -> (Client, Arc<AtomicUsize>) {
+    let listed = |(id, script): (u8, Script)| {
+        let client = script.serve();
         let Attester { id, name, key } = attester(id);
         let (operator, peer) = (Operator { name, ..Operator::default() }, String::new());
         Mirror {
@@ -150,7 +160,13 @@ pub fn client_with_timeout(
             signing_key: key,
         }
     };
-    let mirrors = Mirrors::new((4..).zip(mirrors).map(serve).collect(), 2).unwrap();
+    let serve = |(id, conduct): (u8, Conduct)| {
+        listed((id, Script::Stream(Box::new(move |request| conduct(id, request)))))
+    };
+    let mut mirrors = Vec::from_iter((4..).zip(mirrors).map(serve));
+    let shard = |Mirror { node, signing_key, .. }| Shard { node, signing_key };
+    mirrors[0].shards = (7..).zip(shards).map(listed).map(shard).collect();
+    let mirrors = Mirrors::new(mirrors, 2).unwrap();
     let fetched = Arc::<AtomicUsize>::default();
     let home = Script::Whole(log.clone(), fetched.clone());
     let mut addresses = vec![Script::NoReceipt(tonic::Code::Unavailable).serve(); 4];

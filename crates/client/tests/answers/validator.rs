@@ -40,6 +40,8 @@ pub enum Script {
     Time(Box<tidelog_api::FoundTime>),
     /// The same, after it has refused so many times with this code.
     LateTime(tonic::Code, AtomicI32, Box<tidelog_api::FoundTime>),
+    /// Answers `GetTopicProofs` in this way, or never.
+    Shard(Box<dyn Fn(Vec<u64>) -> Option<tidelog_api::TopicProofs> + Send + Sync>),
     /// Gives this for any position.
     Receipt(Box<Receipt>),
     /// Refuses any receipt in this way.
@@ -165,9 +167,13 @@ impl Tidelog for Script {
 
     async fn get_topic_proofs(
         &self,
-        _: Request<tidelog_api::TopicProofsRequest>,
+        request: Request<tidelog_api::TopicProofsRequest>,
     ) -> Result<Response<tidelog_api::TopicProofs>> {
-        Err(tonic::Status::unavailable("this node is no shard"))
+        let Self::Shard(answer) = self else { return Err(unscripted()) };
+        match answer(request.into_inner().slots) {
+            Some(proofs) => Ok(Response::new(proofs)),
+            None => std::future::pending().await,
+        }
     }
 
     async fn find_time(

@@ -3,4 +3,5 @@
 mod endings;
 mod liars;
 mod mirrors;
+mod overdue;
 mod world;
