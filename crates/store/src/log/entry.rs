@@ -16,7 +16,7 @@ pub struct LogEntry {
     pub recoding: Option<Box<Recoding>>,
     /// The header that was ordered there.
     pub header: Header,
-    /// The batch, or nothing if it is invalid or the entry is [bare](Self::is_bare).
+    /// The batch, or nothing if it is invalid or a shard has it.
     pub bytes: Bytes,
     /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
     /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
