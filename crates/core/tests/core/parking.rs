@@ -158,6 +158,23 @@ fn the_rooms_of_all_accounts_fit_the_longest_list() {
 }
 
 #[test]
+fn by_default_a_dozen_lanes_and_the_room_take_a_hundred_thousand_payments_a_second_of_one_account()
+{
+    const BYTES_PER_S: u64 = 100_000 * 370;
+    for (n, accounts) in [(20, 8), (128, 41)] {
+        // A client may use three quarters of a lane.
+        let (lane, lanes) = (Quota::for_size(n), 12 * 3 / 4);
+        assert!(
+            lanes * lane.bytes_per_s >= 3 * BYTES_PER_S
+                && lanes * lane.transactions_per_s >= 300_000
+        );
+        // Three seconds of bytes, and over two of batches at twenty a second.
+        let room = Room::of_all(Thresholds::of(n), accounts);
+        assert!(room.bytes >= 3 * BYTES_PER_S * accounts as u64 && room.batches >= 48 * accounts);
+    }
+}
+
+#[test]
 fn a_takeover_gives_stale_slots_to_the_parked_batches_of_its_account_alone() {
     let (mut log, chain) = Log::with_chain(3);
     let other = log.chain(BOLT, 1, 2);

@@ -199,6 +199,33 @@ async fn copies_that_race_in_two_lanes_are_both_answered_with_the_one_that_count
 }
 
 #[tokio::test]
+async fn an_early_batch_is_called_parked_and_is_proven_right_after_its_predecessor_in_another_lane()
+{
+    let mut it = Paying::start().await;
+    let [mut one, mut other] = [1, 2].map(|id| it.carrier(id));
+    counted(&carry(&mut one, &[it.takeover()]).await);
+    // On a busy machine a view may fail or two beats pass, and the batch then has to leave the list.
+    for _ in 0..20 {
+        let (first, early) = (it.payment(100), it.payment(100));
+        one.send(early.clone());
+        let parked = CarryEvent::Parked(early.header.digest(&it.counting()));
+        while timeout(LONG, one.next()).await.unwrap().unwrap() != parked {}
+        let first = carry(&mut other, &[first]).await.remove(0);
+        let proof = loop {
+            if let CarryEvent::Ordered(_, proof) = timeout(LONG, one.next()).await.unwrap().unwrap()
+            {
+                break proof;
+            }
+        };
+        if proof.kind() == SlotKind::Counted(ACCOUNT) {
+            return assert_eq!((proof.block, proof.slot), (first.block, first.slot.next()));
+        }
+        counted(&carry(&mut one, &[early]).await);
+    }
+    panic!("no parked batch has counted");
+}
+
+#[tokio::test]
 async fn a_batch_that_a_takeover_has_overtaken_is_ordered_without_a_mark() {
     let mut it = Paying::start().await;
     let (mut carrier, first) = (it.carrier(1), it.takeover());
