@@ -24,6 +24,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [formats-of-signed-batches](formats-of-signed-batches.md) | Headers, blocks and leaves gain their new parts in spare bits, so nothing stored is converted. A slot's kind names its payer. |
 | [importing-earlier-outboxes](importing-earlier-outboxes.md) | An old outbox stays where it is, and its keys are listed once. `submit --key` keeps no state. |
 | [carrying-signed-batches](carrying-signed-batches.md) | A carrier stores only the header, shares its lane by client, and finds a repeat by walking the blocks. |
+| [parking-early-batches](parking-early-batches.md) | Each block holds the list of parked batches, so one test says whether a batch is settled. The simulator found two ways in which a lying payer could stall others. |
 | [agreed-time](agreed-time.md) | Each lane names its minute in an empty batch, and a block has their median. Leaves repeat it, so a statement is a read by topic with one slot on either side. |
 | [cutting-over](cutting-over.md) | A new node waits before it opens its stores, `charter wait` keeps the proof, and `dev` signs its own handover. A consortium could not. |
 | [the-clock-rules](the-clock-rules.md) | Voters wait for a timestamp, and refuse a leader's old one. A leap is believed only on the word of f + 1 peers or the operator, and a lane ticks only once a quorum is ready. |
