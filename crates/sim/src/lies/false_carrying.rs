@@ -21,7 +21,7 @@ const PROOF: &[&str] = &[
     "proof of another slot",
     "true proof of an earlier batch",
 ];
-const STALE_PROOF: &[&str] = &["mark on a stale batch"];
+pub(super) const STALE_PROOF: &[&str] = &["mark on a stale batch"];
 const REQUEST: &[&str] = &["chain without its end"];
 const HEAD: &[&str] = &["no chain", "chain with an unmarked end"];
 const LIST: &[&str] = &["chain with a gap", "chain with false slots", "chain cut short"];

@@ -7,6 +7,7 @@ use tidelog_core::{Counting, Digest, DropReason};
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId};
 
 use super::Misbehaviour;
+use super::false_carrying::STALE_PROOF;
 use super::liar::{Context, Strategy};
 
 pub(super) const TRICKS: &[&str] = &[
@@ -59,9 +60,13 @@ impl Strategy for Miscarry {
             cx.extra_inputs.extend([(); 2].map(|()| Input::Carry(OWN, batch.clone())));
             return None;
         }
-        let Some(trick) = self.misbehaviour.trick(TRICKS, &mut cx.rng) else { return Some(input) };
+        // Only reordering gives it a stale proof to falsify. Once that trick alone is left, it does nothing else.
+        let lacks_stale = self.misbehaviour.unplayed_tricks() == STALE_PROOF;
+        let (tricks, delays) =
+            if lacks_stale { (&TRICKS[..1], &DELAYS[2..]) } else { (TRICKS, &DELAYS[..]) };
+        let Some(trick) = self.misbehaviour.trick(tricks, &mut cx.rng) else { return Some(input) };
         if self.kept.len() < MOST_KEPT {
-            let delay = Duration::from_millis(*DELAYS.choose(&mut cx.rng)?);
+            let delay = Duration::from_millis(*delays.choose(&mut cx.rng)?);
             self.kept.push((cx.now + delay, batch.clone()));
         }
         let why = match trick {
