@@ -36,6 +36,13 @@ pub enum Effect {
 }
 
 impl Effect {
+    /// The [effect](Meaning::effect) of `transaction` in a slot of this `kind` and `time`. Unlike
+    /// [`Meaning::of`], this counts no reference to its bytes.
+    pub fn in_slot(kind: SlotKind, time: SlotTime, transaction: &[u8]) -> Option<Self> {
+        let frame = Frame::of(transaction).filter(|it| it.kind.exists_in(time))?;
+        kind.account().and(Self::of(&frame, time))
+    }
+
     fn of(frame: &Frame, time: SlotTime) -> Option<Self> {
         match frame.not_after.zip(time.exact()) {
             _ if frame.kind.is_cancellation() => Some(Self::Cancels),

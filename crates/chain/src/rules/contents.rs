@@ -75,8 +75,9 @@ impl Contents {
         batch: &Batch,
         requests: impl Iterator<Item = &'a Request>,
     ) -> Vec<KeyRecord> {
+        let (kind, time) = (proof.kind(), proof.block.slot_time());
         let record = |((transaction, index), request): ((_, u32), &Request)| {
-            let verdict = verdict(meaning(proof, batch, transaction)?.effect()?, request.content());
+            let verdict = verdict(Effect::in_slot(kind, time, transaction)?, request.content());
             Some(KeyRecord { key: request.key(), index, verdict })
         };
         batch.transactions().zip(0..).zip(requests).filter_map(record).collect()
