@@ -39,7 +39,14 @@ The run's format has changed. An earlier folder's runs count as damaged, and are
 
 `cargo test --release -p tidelog-gateway --test folder -- --ignored --nocapture lookups_and` fills a folder of 6.4 GB with 64 million keys, on a virtual AMD EPYC and ext4.
 
-@@TABLE@@
+| keys | runs | a new key | the same, one run after another | a key that it has | adding a key | the longest pause |
+| --- | --- | --- | --- | --- | --- | --- |
+| 8 million | 7 | 0.5 µs | 0.4 µs | 7 µs | 0.20 µs | 13 ms |
+| 32 million | 13 | 1.0 µs | 1.1 µs | 9 µs | 0.19 µs | 2 ms |
+| 64 million | 21 | 1.9 µs | 2.1 µs | 10 µs | 0.23 µs | 3 ms |
+
+That is one run on a quiet machine, which added 1.6 to 1.9 million keys a second, with the entries in the kernel's cache. A start took 0.29 s with the index dropped from that cache. Three runs on a busy machine took 1.7 to 4.7 µs for a new key at the end.
+We had expected 0.4 µs from overlapping the misses. A run costs 0.09 µs either way, and our guess is that the walks of the nested page tables do not overlap.
 
 The largest run is a fixed part of the folder, so the number of runs does not grow with its size, but for one more level of small ones at each factor of four. A day's folder thus has about 25.
 Its filters are 27 times as large, and miss the caches of the page tables more often. That was not measured. A start grows with the filters, which gives about 9 s.

@@ -40,7 +40,7 @@ Requests for one batch used to share their work only while its cell was among th
 
 The port sorted all of a client's connections for each new one, under its one lock. Each client now has its idle ones in an ordered set. One that has been reused in the last second is not closed, since its caller would only connect again.
 
-That was not enough: `/readyz` still broke. The refused connections had become strangers, 3,300 a second, and pushed the probe out of the strangers' 256 places while it waited for the log. They are now closed after their refusal.
+That was not enough: `/readyz` still broke. The refused connections had become strangers, 3,300 a second, and pushed the probe out of the strangers' 256 places while it waited for the log. They are now closed after their refusal. One run of that, with a debug build, had `/readyz` at 200, and saved 3,703 a second against 6,863 with 1,500 callers.
 
 ## What is left
 

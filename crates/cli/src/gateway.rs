@@ -27,7 +27,7 @@ const REMEMBERED_BYTES: u64 = 40;
 /// Memos take at most this part of the folder.
 const MEMO_SHARE: u64 = 16;
 /// More would only wait for the one thread that writes the chain. Over HTTP, where each payment gets
-/// a receipt, that thread has about a sixteenth of the work.
+/// a receipt, that thread has about a twelfth of the work.
 const MOST_WORKERS: usize = 16;
 
 #[derive(clap::Args)]
