@@ -37,6 +37,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-payer-that-lies-with-mirrors](a-payer-that-lies-with-mirrors.md) | Signers that contradict each other cost one block, and a statement hears all of them or reads whole slots. No rule catches a lie that nobody contradicts. |
 | [attacking-agreed-time](attacking-agreed-time.md) | An independent review forged no statement. But a gateway did not learn that a period had ended. |
 | [reading-signed-payments](reading-signed-payments.md) | One function says what a transaction means in its slot. Payees' reads give only signed payments, and the whole log on the command line gives all. |
+| [sealing-payments](sealing-payments.md) | A gateway keeps requests in the clear, and seals a batch on several threads as it signs it. That costs 66 bytes and under 2 µs a payment. |
 | [reading-sealed-payments](reading-sealed-payments.md) | A reader lists what is foreign or broken, and fails only if it lacks a key of its own party. A verifier uses no key unless it is given one. |
 | [hedged-reads](hedged-reads.md) | No timer tells a thin link from a liar, so a reader asks a second source and compares. One machine does that for every read. |
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
