@@ -64,6 +64,12 @@ That read guards against the node's own bugs, and a share is struck from the lis
 A search read the whole archive, at 14 hours a pass for each TB. It now reads the newest volume and those with a loss, and the list of losses remembers which.
 That alone would have been less safe. If a rule of the bucket has deleted packs everywhere, the search would end after one volume, and the listings would take days to come to the others. So a missing object also has every folder listed before the cue.
 
+## Restoring goes from new to old
+
+Blocks are fetched backwards, so restoring from the oldest slot began only once all blocks were back. A retention will also need restoring to end where it meets the floor.
+Turning round only the store's window was not enough. Retrieval took the oldest slots of that window, so as it slid down, its newest slots would have waited until the very end. Helpers and rebuilding now take the newest too, and a leaver is asked for the oldest.
+The first try handed the policy its slots falling, and the simulator panicked in every story that rebuilds a share. The time to restore was not measured.
+
 ## Why a shard has a store of its own
 
 A shard shares the frames, the reads by topic, the packs, the tags and the catalogue with the whole log. It does not share the index. The whole log has a row of 133 bytes for every slot, and recovers by replaying a tree over consecutive slots.

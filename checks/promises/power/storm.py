@@ -7,8 +7,8 @@ from promises.power.cluster import HEALS_WITHIN, Cluster
 from promises.power.rig import HANDS_OVER, NODES, Stuck, status, until
 
 # Words in the descriptions of the changes that are aimed at.
-VALIDATOR_AIMS = ["archive/log", "archive/spilled", "archive", "spilled", "log/index", "log/tree"]
-VALIDATOR_AIMS += ["draft", "remove", "mkdir", "create"]
+VALIDATOR_AIMS = ["archive/log", "archive/spilled", "archive", "catalogue", "log/index"]
+VALIDATOR_AIMS += ["log/tree", "draft", "remove", "mkdir", "create"]
 GATEWAY_AIMS = [
     "/keys/",
     "/keys/",

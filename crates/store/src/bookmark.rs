@@ -82,12 +82,6 @@ impl Bookmark {
     }
 }
 
-/// The paths that earlier releases kept behind the bookmark, of packs that share slots with another.
-pub(crate) fn earlier_second_copies(files: &Files) -> Result<Vec<String>> {
-    let file = files.read_whole(PATH)?.unwrap_or_default();
-    Ok(note::decode::<(Bookmark, Vec<String>)>(PATH, &file)?.0.unwrap_or_default().1)
-}
-
 /// The file of the bookmark.
 pub(crate) struct BookmarkFile {
     files: Files,

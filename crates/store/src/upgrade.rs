@@ -15,7 +15,6 @@ use crate::{
         catalogue::{Catalogue, Heritage},
         name::{PackName, PackPath, Section},
     },
-    bookmark,
     disk::Files,
     format::{default_if_absent, note},
     losses::{Loss, Losses},
@@ -65,12 +64,8 @@ pub(crate) fn upgrade(files: &Files, losses: &Losses, catalogue: &Catalogue) -> 
     if has_short_list || has_index {
         losses.save()?;
         let first = |name| PackPath { section: Section::Spilled, name, copy: 1 };
-        let mut packs = BTreeSet::from_iter(names.into_iter().map(first));
-        packs.extend(
-            bookmark::earlier_second_copies(files)?.iter().flat_map(|it| PackPath::parse(it)),
-        );
-        packs.retain(|it| it.section == Section::Log || it.name.last >= heritage.released);
-        catalogue.inherit(Vec::from_iter(packs), edition, heritage)?;
+        names.retain(|name| name.last >= heritage.released);
+        catalogue.inherit(names.into_iter().map(first).collect(), edition, heritage)?;
         files.remove(CHUNK_LOSS)?;
         // These go first, or the next start would miss the notes that the index names.
         [SPILLED_PACKS, SPILLED_INDEX].into_iter().try_for_each(|path| files.remove(path))?;

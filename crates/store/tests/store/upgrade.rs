@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidelog_core::{Slot, codec};
-use tidelog_store::{Disk, MemoryDisk, rebuild};
+use tidelog_store::{Disk, MemoryDisk, Settings, rebuild};
 
 use crate::{
-    cue::{BLOCKS, aged, await_the_cue},
+    cue::{BLOCKS, await_the_cue},
     faults::resume,
     forgery::forge_pack,
-    history::History,
+    history::{History, settings},
     machine::{Machine, produce, tidy},
     validator::{Role, Validator},
     workload::Workload,
@@ -25,13 +25,17 @@ const THINNED_MENDED: Slot = Slot(7);
 const SEARCH_STEPS: usize = 2;
 
 fn old_machine(seed: u64) -> Machine {
+    Machine::with(disk_with(FILES, seed), Workload::settings())
+}
+
+fn disk_with(files: &[u8], seed: u64) -> MemoryDisk {
     let disk = MemoryDisk::new(seed);
-    for (path, content) in postcard::from_bytes::<BTreeMap<&str, &[u8]>>(FILES).unwrap() {
+    for (path, content) in postcard::from_bytes::<BTreeMap<&str, &[u8]>>(files).unwrap() {
         disk.write(path, 0, content).unwrap();
         disk.sync(path).unwrap();
         disk.sync_folder(path.rsplit_once('/').map_or("", |(folder, _)| folder)).unwrap();
     }
-    Machine::with(disk, Workload::settings())
+    disk
 }
 
 #[test]
@@ -132,8 +136,8 @@ fn write_note(machine: &Machine, path: &str, value: &impl Serialize) {
 /// Higher than any edition that these tests reach by themselves.
 const EDITION: u64 = 1000;
 
-/// Puts the notes of c7995528 in the place of the catalogue. `rest` ends their index.
-fn write_notes_of_c7995528(machine: &Machine, rest: impl Serialize) {
+/// Puts the notes of a release before c7995528 in the place of the catalogue.
+fn write_earlier_notes(machine: &Machine) {
     let name = |path: &String| {
         let parts = Vec::from_iter(path.rsplit('/').next().unwrap().split('-'));
         let [first, last] = [parts[0], parts[1]].map(|it| it.parse::<u64>().unwrap());
@@ -142,7 +146,7 @@ fn write_notes_of_c7995528(machine: &Machine, rest: impl Serialize) {
     let names = Vec::from_iter(machine.files_in("archive/spilled/").iter().map(name));
     write_note(machine, "spilled/000000000", &(EDITION, names));
     let (released, folders, is_partial) = (Slot(0), BTreeMap::from([(0_u64, EDITION)]), false);
-    write_note(machine, "spilled/index", &(released, EDITION, folders, is_partial, rest));
+    write_note(machine, "spilled/index", &(released, EDITION, folders, is_partial));
     for path in [machine.files_in("catalogue/"), machine.files_in("archive/catalogue/")].concat() {
         machine.disk.remove(&path).unwrap();
         machine.disk.sync_folder(path.rsplit_once('/').unwrap().0).unwrap();
@@ -164,22 +168,22 @@ fn they_are_owed_once_if_a_release_between_has_opened_the_folder() {
     forget_losses();
     assert_eq!(machine.open().health().lost_shares, 0);
 
-    write_notes_of_c7995528(&machine, ());
+    write_earlier_notes(&machine);
     let store = machine.open();
     tidy(&store).unwrap();
     assert!(store.health().lost_shares > 0 && store.chunk_losses() == 0);
 }
 
-fn voter_of_c7995528(history: &History) -> Machine {
-    let (machine, _) = aged(Role::OnlyVotes, history);
-    write_notes_of_c7995528(&machine, true);
-    machine
+/// What that release has left after `cue::aged` of a validator that only votes.
+fn voter_of_c7995528() -> Machine {
+    let disk = disk_with(include_bytes!("voter_of_c7995528.bin"), 0);
+    Machine::with(disk, Settings { chunk_budget: 64_000, ..settings() })
 }
 
 #[test]
 fn the_notes_of_c7995528_still_show_a_lost_pack_wherever_the_power_fails_in_its_upgrade() {
     let history = History::of(BLOCKS + 1, 300);
-    let sound = voter_of_c7995528(&history);
+    let sound = voter_of_c7995528();
     let harmed = sound.snapshot();
     harmed.disk.remove(&harmed.files_in("archive/spilled/")[1]).unwrap();
     harmed.disk.sync_folder("archive/spilled/000000/000").unwrap();
@@ -206,7 +210,7 @@ fn the_notes_of_c7995528_still_show_a_lost_pack_wherever_the_power_fails_in_its_
 
 #[test]
 fn a_rebuild_leaves_the_notes_of_c7995528_for_that_release_to_use() {
-    let machine = voter_of_c7995528(&History::of(BLOCKS + 1, 300));
+    let machine = voter_of_c7995528();
     let files = machine.files_in("");
     let Machine { disk, archive, settings } = &machine;
     assert!(rebuild(disk.clone(), archive.clone(), *settings).unwrap().is_clean());
@@ -218,12 +222,12 @@ fn a_rebuild_leaves_the_notes_of_c7995528_for_that_release_to_use() {
 
 #[test]
 fn a_note_of_c7995528_that_is_lost_or_old_leaves_all_chunks_in_doubt() {
-    let old = voter_of_c7995528(&History::of(BLOCKS + 1, 300));
+    let old = voter_of_c7995528();
     let harms: [fn(&Machine); 5] = [
         |it| it.disk.remove("spilled/000000000").unwrap(),
         |it| it.disk.remove("spilled/index").unwrap(),
         |it| it.disk.truncate("spilled/index", 0).unwrap(),
-        |it| write_note(it, "spilled/000000000", &(EDITION - 1, Vec::<()>::new())),
+        |it| write_note(it, "spilled/000000000", &(0_u64, Vec::<()>::new())),
         |it| write_note(it, "spilled/index", &(Slot(0), 0_u64, Vec::<()>::new(), false, true)),
     ];
     for (which, harm) in harms.into_iter().enumerate() {
