@@ -33,6 +33,8 @@ One header for all waiting batches of a lane would also save signatures. It need
 
 **Every voter with room gets every chunk.** The plan was to offer to the quorum nearest the leader. But the owner also needs its own nearest quorum for a prompt certificate, and on four continents the two together are nearly everybody. So one constant went instead. The estimate of a link without a queue now grows to four times its votes and chunks.
 
+**An interval for each account.** A gateway that spreads its batches would multiply them if each lane advised an interval of its own. So the cluster's 280 batches a second are shared among accounts, by the batches that count in recent blocks.
+
 **The leaders' time is held while no quorum can be heard,** once for each certificate, so that no schedule of messages can hold it for ever.
 
 ## What each change gains by itself
@@ -64,6 +66,9 @@ These are three runs of each build, with kernel links and gateways that still ha
 | | the thin firm's p99 from 16 s after the fall | 731, 1,591, 3,999 | **5,887**, 1,175, 1,831 |
 
 The two bold runs were not traced.
+
+**Not built: downloads that yield to the firm's own gateway.** On a thin uplink that both share, a validator spent a quarter of it on downloads for others while the firm's payments waited. The mesh cannot see the gateway. It could yield whenever peers say that they have room, but liars could then throttle every thin source.
+With gateways that spread their batches, the scenario with thin uplinks kept all its bounds in the one run that was made.
 
 ## Wrong guesses
 
