@@ -56,6 +56,9 @@ Evicting at every fence would have let a lying validator switch parking off. So 
 The first guess was that a full validator need only ask for empty batches until the list had expired. But each lane already waited behind a batch with bytes, so neither an empty batch nor a tick could be ordered, and nothing expired.
 Leaders could propose empty cuts, but nothing makes a leader with room do so. Now a full validator that has had no block for 3 s opens a generation, which needs no room, and seals only empty batches. A lying payer can thus still stall small stores, which is a known issue. The default store holds all rooms.
 
+After both mends, 499 of 500 seeds from 1,000,000 on passed with the gateway that had one carrier. In seed 1,000,331 that gateway stayed with a liar for three minutes. That was not traced further, since its policy has been deleted.
+With the gateway that hedges, all 600 seeds that were run have passed: the first 200, and the rest from 2,000,000 on. The first 200 parked 23,085 batches, across 162 wipes, 840 fences, 57 fast-forwards and 211 power cuts, and charters evicted 2,713.
+
 ## What the tests catch
 
 With the chunk store's old test for a void batch, 3 of the first 20 seeds fail with "has dropped its chunk", as does a story. If a restoration ignores the list, 2 of those seeds and another story fail.
