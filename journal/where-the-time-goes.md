@@ -40,3 +40,9 @@ Pairs are the median and the p99 in ms, over batches weighted by their bytes. Ev
 **The last machines were the robbed ones.** On the good day, three machines that lost 57 to 62% of their processors cast the last vote on 89% of the batches. They delay no payment, since a quorum does not need them. In the drop the last were those, and the thin links.
 
 So the cure is in how the machines coordinate: many carriers for each gateway for the tail, and early tips for the median.
+
+## The second question for many machines
+
+Written before the run. Gateways now spread their batches, mirrors have shards, and payments are sealed. What does that do to the drop at 128? And what gives way first under 150,000 payments of 2 KB a second on the swinging links, which is 2.9 Gbps of log?
+
+One machine carries about a tenth of that traffic, and has no room for 203 nodes. The smallest cluster that answers has a machine for each validator, coordinator and shard. Seven small machines first check that the lab runs shards over `--links real` at all.
