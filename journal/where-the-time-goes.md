@@ -46,3 +46,41 @@ So the cure is in how the machines coordinate: many carriers for each gateway fo
 Written before the run. Gateways now spread their batches, mirrors have shards, and payments are sealed. What does that do to the drop at 128? And what gives way first under 150,000 payments of 2 KB a second on the swinging links, which is 2.9 Gbps of log?
 
 One machine carries about a tenth of that traffic, and has no room for 203 nodes. The smallest cluster that answers has a machine for each validator, coordinator and shard. Seven small machines first check that the lab runs shards over `--links real` at all.
+
+### The answer, for dcd4d5df
+
+These are one run each, of `firms-128` cut to 50 s and of `iso-128` cut to 60 s. Validators had 4 cores, coordinators 8 and shards 3. **The machines were much noisier than before:** other tenants took 14% of the median machine's processors, 43 to 49% of the 90th percentile's, and up to 61%. The links swing here and were even before, so the two tables do not show what the changes gain. The drop was not run, since these two had shown enough to work on.
+
+| | `firms-128`, 10 to 50 s | `iso-128`, 15 to 55 s |
+| --- | --- | --- |
+| saved a second | 151,000 of 150,000 | **126,000 of 144,000** |
+| **until saved** | **896 / 1,384** | **12,096 / 46,848** |
+| its target | 600 / 1,000 | a p99 of 2,000 |
+| the limit | 330 / 458 | 330 / 458, and about 100 to send a batch |
+| first offer until half of the machines have voted | 237 / 350 | 409 / 1,284 |
+| until 90% have | 318 / 465 | 604 / 1,902 |
+| until the last has | 519 / 910 | 1,365 / 4,091 |
+| first offer until half of the machines have the block | 678 / 1,075 | 2,175 / 4,327 |
+| until 90% have | 719 / 1,115 | 2,360 / 4,500 |
+| until the last has | 862 / 1,783 | 5,353 / 9,901 |
+| the block until two mirrors have its contents | 63 / 117 | 5,578 / 6,959 |
+| until all three have | 84 / 175 | 7,048 / 9,227 |
+| a payee's longest wait | **15,117** | **49,155** |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 57%, 75% | 72%, 86% |
+| cores waiting for the disk | 4%, 5% | 2%, 4% |
+| the uplink in use | 14%, 40% | 58%, 76% |
+| the downlink in use | 15%, 37% | 46%, 63% |
+
+Every answer of `firms-128` was right. **The answers of `iso-128` were not checked:** the lab's audit of the sharded mirrors ran past the time limit, so 64 machines wrote no record. Its figures are from the other 139, which had 38 of the 40 gateways.
+
+**The machines still mostly waited.** No thread of the product ran for over 57% of the time, and no link was full for long. In `iso-128` the tunnels between the machines took 57% of a core, and their threads queued for a processor, which delays packets in a way that a real network would not.
+
+What gave way, worst first:
+
+1. **The payee.** In `firms-128` the shards kept up with a p99 of 175 ms, and yet the payee on 20 Mbps stayed 8 to 15 s behind. It received two to three times the bytes of its payments.
+2. **Agreement.** A batch had its certificate after 265 ms, and its block 400 ms later. The 280 batches of a second now went through 90 to 105 lanes, and not 40. In `iso-128` the certificates took 450 to 800 ms and the blocks 1.8 to 2.6 s, while 17 validators took turns to lead.
+3. **The first seconds.** The step from idle deposed two leaders, and everybody waited 4 s.
+4. **Large firms.** The largest of `iso-128` fell 47 s behind, while lanes warned 864 times that they were at their quota of batches.
+5. **Two of three mirrors** fell 7 to 9 s behind at 2.3 Gbps.
+
+**The last machines were again the robbed ones.** In `firms-128`, the four that most often voted last had lost 46 to 54% of their processors.
