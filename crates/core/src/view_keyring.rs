@@ -1,6 +1,7 @@
 //! Sealing and opening with view keys (rules Y3 and Y4): who the readers are, and which ways to an
 //! envelope's disclosure the keys at hand can take.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::fmt;
 use std::sync::{Arc, PoisonError, RwLock, RwLockReadGuard};
@@ -78,6 +79,11 @@ impl ViewKeyring {
     /// Whether it holds no key.
     pub fn is_empty(&self) -> bool {
         self.held().keys.is_empty()
+    }
+
+    /// The names of the parties of which it holds any key.
+    pub fn parties(&self) -> BTreeSet<String> {
+        self.held().keys.values().map(|key| key.party.clone()).collect()
     }
 
     /// What it can do with the envelopes from the `account` of `payer`, in batches that have these

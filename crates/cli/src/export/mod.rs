@@ -10,6 +10,7 @@ mod database;
 mod frozen;
 mod hosts;
 mod names;
+mod parties;
 mod position;
 mod seal;
 pub mod setup;
@@ -114,15 +115,9 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let options = Options { failover: access.node.is_none(), memos, proofs, ..Options::default() };
     let options = view_keys.apply([&*access.cluster], options)?;
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
-    let table = Table { names: &names, source: &source };
-    let mut export = Export {
-        client: mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?,
-        table,
-        unsigned,
-        follow,
-        rows: 0,
-        has_opened: false,
-    };
+    let client = &mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?;
+    let table = Table { names: &names, source: &source, reader: client };
+    let mut export = Export { client, table, unsigned, follow, rows: 0, has_opened: false };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let (patience, mut given_up) = (&Patience::new(), Vec::new());
@@ -177,7 +172,7 @@ async fn connect_and_export(args: Args) -> Result<()> {
 }
 
 struct Export<'a> {
-    client: Client,
+    client: &'a Client,
     table: Table<'a>,
     unsigned: bool,
     follow: bool,
@@ -274,7 +269,8 @@ impl Export<'_> {
         Feed {
             pages,
             _reader,
-            rows: Rows::none(from),
+            rows: Rows::none(from, self.client),
+            client: self.client.clone(),
             bytes: 0,
             has_new_request: false,
             ended: false,
@@ -303,6 +299,7 @@ struct Feed {
     pages: mpsc::Receiver<NextPage>,
     /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
     _reader: JoinSet<()>,
+    client: Client,
     rows: Rows,
     bytes: usize,
     has_new_request: bool,
@@ -323,6 +320,7 @@ impl Feed {
         self.bytes +=
             page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
         self.rows.entries.extend(page.entries);
+        self.rows.parties.pass_over(&self.client, &page.unreadable);
         (self.rows.next, self.rows.landmark) = (page.next, page.landmark.or(self.rows.landmark));
         self.has_new_request |= is_new_request;
         Ok(())
@@ -330,7 +328,7 @@ impl Feed {
 
     /// What has been gathered, and whether that is the end.
     fn take(&mut self) -> (Rows, bool) {
-        let empty = Rows::none(self.rows.next);
+        let empty = Rows::none(self.rows.next, &self.client);
         self.bytes = 0;
         (std::mem::replace(&mut self.rows, empty), self.ended)
     }

@@ -7,6 +7,7 @@ use tokio_postgres::types::{FromSql, Type};
 use tokio_postgres::{GenericClient, Row};
 
 use super::names::Names;
+use super::parties::Parties;
 use super::seal::Unsealed;
 
 /// That of the tables' columns. `setup.rs` lists what each has added.
@@ -22,6 +23,7 @@ pub struct Position {
     pub seal: Option<String>,
     /// The owner's triggers at the last write. Versions before 5 have no such list.
     pub triggers: Option<Vec<String>>,
+    pub parties: Parties,
 }
 
 impl Position {
@@ -43,6 +45,10 @@ impl Position {
         );
         let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
         let landmark: Option<&str> = read_if(version >= 4, row, "landmark")?;
+        let parties = |column| {
+            let names: Option<Vec<String>> = read_if(version >= 7, row, column)?;
+            anyhow::Ok(names.into_iter().flatten().collect())
+        };
         Ok(Self {
             cluster: row.try_get("cluster")?,
             topic: row.try_get("topic")?,
@@ -52,6 +58,7 @@ impl Position {
             landmark: landmark.map(serde_json::from_str).transpose()?,
             seal: read_if(version >= 5, row, "seal")?,
             triggers: read_if(version >= 5, row, "triggers")?,
+            parties: Parties { held: parties("parties")?, left_out: parties("parties_left_out")? },
         })
     }
 

@@ -33,6 +33,8 @@ const ADDED_TO_POSITION: &[(i32, &str)] = &[
     (4, "landmark text"),
     (5, "seal text"),
     (5, "triggers text[]"),
+    (7, "parties text[]"),
+    (7, "parties_left_out text[]"),
 ];
 
 #[derive(clap::Subcommand)]

@@ -1,7 +1,7 @@
 //! The two tables: NAME has a row for each entry that is readable, and NAME_position one row that says how far those go.
 //!
 //! **NAME holds exactly the entries of the slots from `first_slot` to before `next_slot`**, but for those that
-//! its owner has deleted. Every write keeps this true by itself: in one transaction it locks the position, copies
+//! its owner has deleted and those of [other parties](super::parties). Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
 use std::pin::pin;
@@ -17,6 +17,7 @@ use tokio_postgres::{Client, Transaction};
 
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
 use super::names::Names;
+use super::parties::Parties;
 use super::position::{Position, VERSION, require_tables};
 use super::seal::{Catalogue, PASS_GUARDS};
 use crate::read::printable;
@@ -57,11 +58,14 @@ pub struct Rows {
     pub entries: Vec<Entry>,
     /// What was proven at the end of those slots.
     pub landmark: Option<Landmark>,
+    pub parties: Parties,
 }
 
 impl Rows {
-    pub fn none(at: Slot) -> Self {
-        Self { from: at, next: at, entries: Vec::new(), landmark: None }
+    /// No rows, from an exporter that reads with `client`.
+    pub fn none(at: Slot, client: &tidelog_client::Client) -> Self {
+        let parties = Parties::of(client);
+        Self { from: at, next: at, entries: Vec::new(), landmark: None, parties }
     }
 }
 
@@ -76,6 +80,8 @@ pub struct Written {
 pub struct Table<'a> {
     pub names: &'a Names,
     pub source: &'a Source,
+    /// What reads the log, and holds the view keys.
+    pub reader: &'a tidelog_client::Client,
 }
 
 impl Table<'_> {
@@ -95,7 +101,7 @@ impl Table<'_> {
 
     /// An empty write.
     pub async fn find_position(&self, client: &mut Client) -> Result<Written> {
-        self.append(client, &Rows::none(Slot(0)), || ()).await
+        self.append(client, &Rows::none(Slot(0), self.reader), || ()).await
     }
 
     /// Adds those of `rows` that the table lacks, unless that would leave a gap. It calls `on_progress` as the connection takes them.
@@ -153,7 +159,8 @@ impl Table<'_> {
             transaction.commit().await?;
             return Ok(None);
         }
-        let Position { next, landmark, .. } = position;
+        let Position { next, landmark, parties, .. } = position;
+        let parties = parties.joined(&rows.parties, self.names)?;
         if !(rows.from..rows.next).contains(&next) {
             return Ok(Some(Written { next, landmark, rows: 0 }));
         }
@@ -168,12 +175,20 @@ impl Table<'_> {
             }
         }
         let update = format!(
-            "UPDATE {} SET next_slot = $1, landmark = $2, moved_at = now()",
+            "UPDATE {} SET next_slot = $1, landmark = $2, parties = $3, parties_left_out = $4,
+                 moved_at = now()",
             self.names.position
         );
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
         let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
-        transaction.execute_typed(&update, &[(&end, Type::INT8), (&text, Type::TEXT)]).await?;
+        let [held, left_out] = [parties.held, parties.left_out].map(Vec::from_iter);
+        let values = [
+            (&end as _, Type::INT8),
+            (&text as _, Type::TEXT),
+            (&held as _, Type::TEXT_ARRAY),
+            (&left_out as _, Type::TEXT_ARRAY),
+        ];
+        transaction.execute_typed(&update, &values).await?;
         transaction.commit().await?;
         Ok(Some(Written { next: rows.next, landmark, rows: copied }))
     }

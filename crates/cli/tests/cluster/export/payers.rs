@@ -119,3 +119,41 @@ async fn a_sealed_payment_has_a_row_with_its_disclosure_only_in_the_tables_of_it
     export(&cluster, &postgres, &["--table", "stranger", "--sealed"]);
     assert_eq!(rows(&postgres, "stranger"), [""; 0]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+async fn an_export_refuses_view_keys_that_would_leave_a_hole_in_a_partys_payments() {
+    let [payer_keys, payee_keys] =
+        [0, 1].map(|it| format!("--view-keys=.tidelog/payer-{it}/view.keys"));
+    let cluster = Cluster::running(4);
+    let (postgres, (_gateway, payer)) = (database(&cluster), start_in(&cluster, "outbox", 5, &[]));
+    std::fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
+    for table in ["keyless", "growing"] {
+        create(&cluster, &postgres, &["--table", table]);
+    }
+    payer.pay("first", "?to=payer-1", "1").await;
+    export(&cluster, &postgres, &["--table=keyless", "--sealed"]);
+    export(&cluster, &postgres, &["--table=growing", &payee_keys]);
+    payer.pay("own", "", "2").await;
+    export(&cluster, &postgres, &[&payee_keys]);
+    payer.pay("second", "?to=payer-1", "3").await;
+
+    let next = postgres.next_slot("tidelog");
+    for flags in [&["--sealed"][..], &[&payer_keys], &[], &["--follow", "--sealed"]] {
+        let said = refusal(&cluster, &postgres, flags);
+        assert!(said.contains(r#"no view key of "payer-1""#), "{said}");
+    }
+    let said = refusal(&cluster, &postgres, &[&payer_keys, &payee_keys]);
+    assert!(said.contains(r#"has passed over payments of "payer-0""#), "{said}");
+    let said = refusal(&cluster, &postgres, &["--table=keyless", &payee_keys]);
+    assert!(said.contains(r#"has passed over payments of "payer-1""#), "{said}");
+    assert_eq!(postgres.next_slot("tidelog"), next);
+    export(&cluster, &postgres, &[&payee_keys]);
+    assert_eq!(rows(&postgres, "tidelog"), ["payer-0|first||1", "payer-0|second||3"]);
+
+    // This table has left out no payment yet, so it can take on a party.
+    export(&cluster, &postgres, &["--table=growing", &payer_keys, &payee_keys]);
+    assert_eq!(rows(&postgres, "growing").len(), 3);
+    let said = refusal(&cluster, &postgres, &["--table=growing", &payee_keys]);
+    assert!(said.contains(r#"no view key of "payer-0""#), "{said}");
+}
