@@ -16,6 +16,7 @@ use tokio::signal::unix::Signal;
 use tokio::time::Instant;
 
 use crate::chain_end::ChainEnd;
+use crate::clear_lease::ClearLease;
 use crate::driver::{Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::Evidence;
@@ -184,6 +185,7 @@ fn start_paying(
             application: Application::unique(),
             driver,
             chain_end,
+            clear_lease: ClearLease::start(client),
             first_receipts: receipts.clone(),
             receipts,
             readers: Readers(client.clone()),

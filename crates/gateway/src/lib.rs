@@ -15,6 +15,7 @@
 
 mod beats;
 mod chain_end;
+mod clear_lease;
 mod driver;
 mod earlier;
 mod error;

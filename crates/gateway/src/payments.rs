@@ -14,6 +14,7 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
+use crate::clear_lease::ClearLease;
 use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled};
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
@@ -41,6 +42,7 @@ pub struct Payments {
     pub application: Application,
     pub driver: Handle,
     pub chain_end: ChainEnd,
+    pub clear_lease: ClearLease,
     pub receipts: Receipts,
     /// For the answers to payments, which must not wait behind questions about old keys.
     pub first_receipts: Receipts,
@@ -278,9 +280,29 @@ impl Payments {
     ) -> Result<Offered, Refusal> {
         let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
         let read_until = started.map_or(Slot(0), |it| it.next_slot);
+        self.await_lease(requests, wait).await?;
         let offer =
             || self.driver.offer(self.application, requests.clone(), sequence.cloned(), read_until);
         self.patiently(wait, offer).await
+    }
+
+    /// Waits until `requests` cannot go out in the clear by mistake. Known keys need no validator.
+    async fn await_lease(&self, requests: &[Request], wait: Wait) -> Result<(), Refusal> {
+        let are_known = async {
+            for request in requests {
+                self.driver.status(request.key()).await.ok()??;
+            }
+            Some(())
+        };
+        let give_up = async { tokio::time::sleep(READ_WAIT).await };
+        tokio::select! {
+            biased;
+            () = self.clear_lease.obtain() => Ok(()),
+            Some(()) = are_known => Ok(()),
+            () = give_up, if wait == Wait::Briefly => Err(Refusal::Interrupted(
+                "the gateway has a view key, and no validator shows whether it must seal yet".into(),
+            )),
+        }
     }
 
     /// Uses up `key` unless it is saved (rule X10), and says what has become of it. If that is

@@ -253,6 +253,7 @@ impl Session {
             // Its application has given up, perhaps long ago, while the disk hung.
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
             Message::Offer(application, requests, sequence, read_until, reply) => {
+                self.follow_charters();
                 let offered = self.offer(application, &requests, sequence, read_until)?;
                 if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
                     // No application hears of this, and its stream can prepare the next requests meanwhile.

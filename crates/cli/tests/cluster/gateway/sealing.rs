@@ -6,6 +6,7 @@ use std::path::Path;
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use futures::stream;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidelog_core::{Receipt, Sealed, Verifier, codec};
 use tidelog_gateway::api::{Payment, State, SubmitRequest, TransactionRequest};
@@ -194,14 +195,40 @@ async fn a_thiefs_broken_payments_use_up_no_key_and_do_not_stop_the_spare() {
     assert_eq!(Vec::from_iter(read), ["10", "11"]);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_cluster_that_pays_in_the_clear_seals_from_the_charter_that_lists_parties() {
+/// A running cluster whose founders list no parties.
+fn in_the_clear() -> Cluster {
     let mut cluster = Cluster::created(4);
     let file = cluster.path(".tidelog/cluster.toml");
     let mut founding: toml_edit::DocumentMut = fs::read_to_string(&file).unwrap().parse().unwrap();
     founding.remove("party").unwrap();
     fs::write(file, founding.to_string()).unwrap();
     cluster.start_all();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_has_missed_the_first_list_of_parties_takes_no_payment_in_the_clear() {
+    let cluster = in_the_clear();
+    fs::remove_file(cluster.path(KEYS)).unwrap();
+    fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
+    let (gateway, app) = start(&cluster, &[]);
+    app.until_metric("can_pay", 1).await;
+    pause(gateway.0.id());
+    let flags = ["payer-0", "payer-1"].map(|it| new_key(&cluster, it, &format!(".tidelog/{it}")));
+    cluster.change_charter(&Vec::from_iter(flags.iter().flatten().map(String::as_str)));
+
+    (0..4).for_each(|node| pause(cluster.process_id(node)));
+    gateway.signal(Signal::CONT);
+    let (status, why) = send(app.post("late", "?topic=payer-1", "10")).await;
+    assert!(status == 503 && why.to_string().contains("whether it must seal"), "{status}: {why}");
+    assert_eq!(app.metric("pending").await, 0);
+    (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
+    assert_eq!(app.pay("late", "?topic=payer-1", "10").await["readers"], json!(["payer-1"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_pays_in_the_clear_seals_from_the_charter_that_lists_parties() {
+    let cluster = in_the_clear();
     let (_gateway, app) = start(&cluster, &[]);
     let (stopped, other) = start_in(&cluster, "other", 1, &OTHER_FIRM);
     let first = app.pay("first", "?topic=bob", "10").await;
