@@ -39,6 +39,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [reading-signed-payments](reading-signed-payments.md) | One function says what a transaction means in its slot. Payees' reads give only signed payments, and the whole log on the command line gives all. |
 | [sealing-payments](sealing-payments.md) | A gateway keeps requests in the clear, and seals a batch on several threads as it signs it. That costs 66 bytes and under 2 µs a payment. |
 | [reading-sealed-payments](reading-sealed-payments.md) | A reader lists what is foreign or broken, and fails only if it lacks a key of its own party. A verifier uses no key unless it is given one. |
+| [attacking-sealed-payments](attacking-sealed-payments.md) | An independent test opened no rival's payment, and paid none twice. But an export could leave holes, `verify` passed a file whose disclosures were taken out, and a gateway that had missed the charter sent plaintext. |
 | [hedged-reads](hedged-reads.md) | No timer tells a thin link from a liar, so a reader asks a second source and compares. One machine does that for every read. |
 | [topics](topics.md) | Validators index each batch under a checkpoint, so a read by topic is provably complete, for 17% more than its payments. |
 | [vote-only](vote-only.md) | A member need not download. What it says of lost disks and releases is superseded by the next page. |

@@ -315,7 +315,7 @@ def finish(world) -> Log:
 
 def verify(world, receipt: dict) -> dict | None:
     """What `tidelog verify` says of it, if it passes."""
-    words = "verify", "--cluster", world.cluster, "--json", "-"
+    words = "verify", "--cluster", world.cluster, "--json", "--sealed", "-"
     done = world.command(*words, input=json.dumps(receipt), env=without_view_keys())
     return json.loads(done.stdout) if done.returncode == 0 else None
 

@@ -89,7 +89,7 @@ def _pay_at_the_end(world, _):
 
 def _renew(world, receipt: dict) -> dict | None:
     (path := world.root / "receipt.json").write_text(json.dumps(receipt))
-    done = world.command("verify", "--cluster", world.cluster, "--renew", path)
+    done = world.command("verify", "--cluster", world.cluster, "--renew", "--sealed", path)
     return json.loads(path.read_text()) if done.returncode == 0 else None
 
 

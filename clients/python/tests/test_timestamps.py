@@ -6,7 +6,7 @@ from typing import Any
 
 import pytest
 
-from tidelog import Cluster, Counted, Entry, Unproven, verify_payment, verify_statement
+from tidelog import Cluster, Counted, Entry, Unproven, Unreadable, verify_payment, verify_statement
 from tidelog.kinds import COUNTED
 from tidelog.order import block_hash, header_digest
 from tidelog.proofs import Held, verified
@@ -81,6 +81,10 @@ def test_each_statement_gets_its_published_verdict(tmp_path: Path, name: str) ->
         assert "malformed" not in str(refusal.value)
         return
     payments: list[Counted] = []
-    verify_statement(cluster, path, payments.append)
+    undisclosed: list[Unreadable] = []
+    verify_statement(cluster, path, payments.append, on_unreadable=undisclosed.append)
+    if undisclosed:
+        with pytest.raises(Unproven, match="does not disclose the payment at"):
+            verify_statement(cluster, path)
     assert [(it.account, it.key) for it in payments] == [(0, key) for key in case["keys"]]
     assert all(it.time and it.time <= (it.not_after or it.time) for it in payments)

@@ -112,10 +112,18 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
     let select =
         Select { from: from.slot, since, until, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
+    let mut may_hint = !args.view_keys.sealed;
     while left > 0
         && let Some(page) = reader.next().await
     {
         let page = page.map_err(with_remedy)?;
+        let is_shut_out = !page.unreadable.is_empty() && !client.view_keys().has_a_party();
+        if is_shut_out && std::mem::take(&mut may_hint) {
+            eprintln!(
+                "No view key was found, so every sealed payment is listed as foreign. To read your \
+                 firm's, name its view.keys with --view-keys or TIDELOG_VIEW_KEYS."
+            );
+        }
         let (mut out, cluster) = (BufWriter::new(io::stdout().lock()), client.cluster());
         end = Some((page.validator, page.retrieved));
         for entry in page.into_all().iter().filter(|it| it.position >= from).take(left as usize) {

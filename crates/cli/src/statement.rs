@@ -3,7 +3,7 @@
 use std::io::{self, BufRead, BufWriter, Read, Write};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
 use tidelog_client::{
     Entry, Error, Options, Origin, PeriodError, Reason, Right, Select, ViewKeys, text,
@@ -85,13 +85,14 @@ pub fn is_statement(start: &[u8]) -> bool {
 }
 
 /// Prints each payment of the statement called `name` once it is proven, and at the end that they are all.
+/// It fails for one that neither the statement nor the `view_keys` open, unless that `may_stay_sealed`.
 pub async fn verify(
     name: &str,
     mut text: impl BufRead,
     cluster: Cluster,
     signers: &SignerChoice,
     members: &PresentMembers,
-    view_keys: &ViewKeys,
+    (view_keys, may_stay_sealed): (&ViewKeys, bool),
 ) -> Result<()> {
     let json = members.access.json;
     let unproven = |error: StatementError| {
@@ -138,6 +139,11 @@ pub async fn verify(
                 (None | Some((_, Err(Reason::Foreign))), Some(envelope)) => {
                     Origin::Payer { name, account, envelope, disclosure }
                 }
+                (Some((_, Err(Reason::Foreign))), None) if !may_stay_sealed => bail!(
+                    "sealed: the statement does not disclose the payment at {position}, so it may hide one\n\
+                     remedy: have the topic's owner make the statement, name its view.keys with \
+                     --view-keys, or add --sealed to go on without that payment's contents"
+                ),
                 (Some((sealed, Err(reason))), _) => {
                     Origin::Unreadable { name, account, sealed, reason }
                 }

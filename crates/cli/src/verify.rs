@@ -40,6 +40,14 @@ pub struct Args {
     /// lack a disclosure, and finds those which are broken for it. It can be repeated
     #[arg(long, env = "TIDELOG_VIEW_KEYS", value_name = "FILE")]
     view_keys: Vec<PathBuf>,
+    /// Pass a file although it does not disclose a sealed payment, and show what everybody can see
+    /// of that
+    // Gains a verdict on a validator's receipt, or on a statement of another party's topic. Off because
+    // anybody can take a disclosure out of a file, which would hide a payment or a cancellation from a
+    // script that goes by the exit code. Turn it on to audit who has signed what, and when. See
+    // journal/attacking-sealed-payments.md.
+    #[arg(long)]
+    sealed: bool,
     #[command(flatten)]
     members: PresentMembers,
     #[command(flatten)]
@@ -73,7 +81,7 @@ pub async fn run(args: Args) -> Result<()> {
             Arc::unwrap_or_clone(judge.cluster),
             &args.signers,
             &args.members,
-            &judge.view_keys,
+            (&judge.view_keys, args.sealed),
         )
         .await;
     }
@@ -188,7 +196,12 @@ impl Judge<'_> {
         let opened = self.view_keys.opener(&self.cluster).judge(position, account, &sealed);
         match opened.map_err(with_remedy)? {
             Ok(opened) => Ok(effect.meaning(account, opened.envelope)),
-            Err(Reason::Foreign) => Ok(meaning),
+            Err(Reason::Foreign) if self.args.sealed || receipt.disclosure.is_some() => Ok(meaning),
+            Err(Reason::Foreign) => bail!(
+                "sealed: {name} has no disclosure for position {position}, so it proves no payment\n\
+                 remedy: get the receipt from its payer or payee, name their view.keys with --view-keys, \
+                 or add --sealed to see who has signed it"
+            ),
             Err(Reason::Broken) => bail!(
                 "broken: the payment at {position} does not open with these view keys, though it is for their party\n\
                  remedy: do not count it as paid, and tell its payer"

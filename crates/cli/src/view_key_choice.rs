@@ -27,7 +27,7 @@ pub struct ViewKeyChoice {
     // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
     // journal/reading-sealed-payments.md.
     #[arg(long)]
-    sealed: bool,
+    pub sealed: bool,
 }
 
 impl ViewKeyChoice {

@@ -1,7 +1,8 @@
 //! The view keys with which a client opens sealed payments (rule Y5).
 //!
-//! Their files are read again after each handover and whenever a key is lacking, so a rotation
-//! needs no restart.
+//! Their files are read again whenever a key is lacking, and for the first payment after a handover
+//! that does not open, so a rotation needs no restart. A payment that opens never depends on them,
+//! since a file may be half copied at any moment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -41,7 +42,7 @@ pub struct ViewKeys {
     broken: Mutex<Broken>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Loaded {
     /// The newest epoch when the files were last read.
     epoch: u64,
@@ -70,7 +71,7 @@ impl ViewKeys {
     }
 
     /// Whether it holds a key of any party that the charter lists.
-    fn has_a_party(&self) -> bool {
+    pub fn has_a_party(&self) -> bool {
         self.loaded.lock().has_a_party
     }
 
@@ -109,7 +110,7 @@ impl ViewKeys {
 
     /// What opens the payments of `cluster`. It keeps a little for each slot, so use one for a page.
     pub fn opener<'a>(&'a self, cluster: &'a Cluster) -> Opener<'a> {
-        Opener { keys: self, cluster, payer: None, has_reloaded: false, has_a_party: false }
+        Opener { keys: self, cluster, payer: None, has_reloaded: false, loaded: Loaded::default() }
     }
 
     /// Gives a verified `receipt` its disclosure, if it is sealed and these keys open it.
@@ -141,7 +142,7 @@ pub struct Opener<'a> {
     payer: Option<(Slot, PayerView<'a>)>,
     has_reloaded: bool,
     /// As it was before that slot was opened. Another thread may have read the first key since.
-    has_a_party: bool,
+    loaded: Loaded,
 }
 
 impl Opener<'_> {
@@ -156,21 +157,16 @@ impl Opener<'_> {
         let (keys, cluster, slot) = (self.keys, self.cluster, position.slot);
         let name = cluster.payers().name(account).ok_or(Error::UnknownPayer(account))?;
         if self.payer.as_ref().is_none_or(|(last, _)| *last != slot) {
-            let is_stale = {
-                let loaded = keys.loaded.lock();
-                loaded.epoch < cluster.epoch() || !loaded.has_a_party
-            };
-            if is_stale {
-                self.reload()?;
-            }
-            self.has_a_party = keys.has_a_party();
+            self.loaded = *keys.loaded.lock();
             let parties = cluster.party_lists().at(slot);
             self.payer = Some((slot, keys.keyring.of_payer(parties, name, account)));
         }
+        let is_stale = self.loaded.epoch < cluster.epoch() || !self.loaded.has_a_party;
         loop {
             let (_, payer) = self.payer.as_mut().expect("it has just been set");
             return match payer.open(sealed) {
                 Ok(opened) => Ok(Ok(opened)),
+                Err(_) if is_stale && self.reload()? => continue,
                 Err(Unreadable::Foreign) => Ok(Err(Reason::Foreign)),
                 Err(Unreadable::Broken { .. }) => {
                     keys.report_broken(position, account, name);
@@ -193,7 +189,7 @@ impl Opener<'_> {
         sealed: &Sealed,
     ) -> Result<Result<Opened, Reason>, Error> {
         match self.open(position, account, sealed)? {
-            Err(Reason::Foreign) if !self.keys.options.sealed && !self.has_a_party => {
+            Err(Reason::Foreign) if !self.keys.options.sealed && !self.loaded.has_a_party => {
                 Err(Error::NoViewKeys(position))
             }
             opened => Ok(opened),
@@ -215,7 +211,11 @@ impl Opener<'_> {
 
     /// Reads the files, unless it has done so before, and returns whether it has now.
     fn reload(&mut self) -> Result<bool, Error> {
-        let is_first = !std::mem::replace(&mut self.has_reloaded, true);
-        is_first.then(|| self.keys.reload(self.cluster)).transpose().map(|_| is_first)
+        if std::mem::replace(&mut self.has_reloaded, true) {
+            return Ok(false);
+        }
+        self.keys.reload(self.cluster)?;
+        self.loaded = *self.keys.loaded.lock();
+        Ok(true)
     }
 }

@@ -16,7 +16,7 @@ from .envelopes import MAX_TOPIC_BYTES, SignedPayment, Unreadable
 from .errors import Refused, RetiredKeys
 from .native import open_client, running
 from .proofs import Entry, Saved, by_receipt, verified
-from .statements import Statement, check_statement
+from .statements import Statement, check_statement, refuse_undisclosed
 from .stream import stream, submit
 from .times import Time, in_rfc_3339, time_of
 from .tls import serve
@@ -182,7 +182,7 @@ class Client:
         *,
         signers: Iterable[int] | None = None,
         agree: int | None = None,
-        on_unreadable: Callable[[Unreadable], object] = lambda _: None,
+        on_unreadable: Callable[[Unreadable], object] = refuse_undisclosed,
     ) -> Statement:
         """As `tidelog.verify_statement`, but it relies on no retired key: it reads the period again.
 

@@ -55,6 +55,15 @@ class Statement:
     sealed: int = 0
 
 
+def refuse_undisclosed(it: Unreadable) -> None:
+    """Anybody can take a disclosure out of a statement, so by default one without it is refused."""
+    require(
+        False,
+        f"it does not disclose the payment at {it.slot}.{it.index}: have the topic's owner make it, "
+        "or pass `on_unreadable`",
+    )
+
+
 def verify_statement(
     cluster: Cluster,
     path: str | PathLike[str],
@@ -62,14 +71,14 @@ def verify_statement(
     *,
     signers: Iterable[int] | None = None,
     agree: int | None = None,
-    on_unreadable: Callable[[Unreadable], object] = lambda _: None,
+    on_unreadable: Callable[[Unreadable], object] = refuse_undisclosed,
 ) -> Statement:
     """Checks a file that `tidelog statement` has printed, offline and one line at a time.
 
     It calls `on_payment` with each payment once that is proven. Only its return shows that they are all:
     otherwise it raises `Unproven`. Attestations count from the listed mirrors, or else from `agree` of
     the nodes with the ids `signers`, and by default from all of those. A sealed payment that the statement
-    does not disclose goes to `on_unreadable`.
+    does not disclose goes to `on_unreadable`, which by default raises `Unproven`.
     """
 
     def hand_out(_: object, it: Counted | Unreadable) -> object:

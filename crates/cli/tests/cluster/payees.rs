@@ -195,7 +195,10 @@ fn every_interface_shows_a_kept_deadline_and_none_calls_an_expired_payment_paid(
     }
 
     let port = validator(&cluster);
-    assert!(verify(&cluster, slot, 1, &[]).starts_with("sealed: payer-0 has signed an envelope"));
+    assert!(
+        verify(&cluster, slot, 1, &["--sealed"])
+            .starts_with("sealed: payer-0 has signed an envelope")
+    );
     for envelope in [kept, sealed] {
         let refusal = cluster.run(&["submit", "-"], &envelope).stderr;
         assert!(String::from_utf8_lossy(&refusal).contains("pay through a gateway"));

@@ -10,7 +10,7 @@ use tidelog_core::{
 use tidelog_gateway::api;
 
 use crate::gateway::harness::{
-    App, OTHER_FIRM, cluster_file, insist, position, send, start, start_in, start_with,
+    App, OTHER_FIRM, cluster_file, insist, logged, position, send, start, start_in, start_with,
 };
 use crate::harness::Cluster;
 use crate::signing::{Writer, payment};
@@ -128,11 +128,20 @@ async fn a_receipt_and_a_statement_disclose_their_own_payments_and_no_neighbour(
     let (receipt, bare) = (&paid[1]["receipt"], bare_receipt(&cluster, &paid[1]));
     assert!(verify(&cluster, receipt, &[]).starts_with("valid: paid by payer-0"));
     assert!(verify(&cluster, receipt, &["--json"]).contains(r#""data":"MTAwMA==""#));
+    // Anybody can take a disclosure out of a file, so a script must not pass one without it.
+    let assert_refused = |text: &dyn ToString, flags: &[&str]| {
+        let input = text.to_string().into_bytes();
+        let output = cluster.run(&[&["verify", "-", "--json"], flags].concat(), &input);
+        assert_eq!((output.status.code(), &output.stdout[..]), (Some(1), &b""[..]));
+        assert!(String::from_utf8(output.stderr).unwrap().contains("sealed: "));
+    };
     for flags in [&[][..], &[KEYS[2]]] {
-        let said = verify(&cluster, &bare, flags);
+        assert_refused(&bare, flags);
+        let said = verify(&cluster, &bare, &[flags, &["--sealed"]].concat());
         assert!(said.starts_with("sealed: payer-0") && !said.contains("paid"), "{said}");
     }
-    let said: Value = serde_json::from_str(&verify(&cluster, &bare, &["--json"])).unwrap();
+    let said: Value =
+        serde_json::from_str(&verify(&cluster, &bare, &["--json", "--sealed"])).unwrap();
     assert_eq!(json!([said["sealed"], said["topics"], said["key"]]), json!([true, [], null]));
     assert!(verify(&cluster, &bare, &[KEYS[1]]).starts_with("valid: paid by payer-0"));
     let mut false_one = bare.clone();
@@ -152,8 +161,10 @@ async fn a_receipt_and_a_statement_disclose_their_own_payments_and_no_neighbour(
     assert!(cluster.refusal(&command).contains("--sealed"));
     let closed = cluster.ok(&[&command[..], &["--sealed"]].concat());
     let count = said.lines().count() - 1;
+    assert_refused(&closed, &[]);
+    assert_refused(&closed, &[KEYS[2]]);
     assert!(
-        verify(&cluster, &closed, &[])
+        verify(&cluster, &closed, &["--sealed"])
             .contains(&format!("has 0 payments and {count} still sealed"))
     );
     assert_eq!(verify(&cluster, &closed, &[KEYS[1]]), said);
@@ -199,6 +210,36 @@ fn a_payment_that_is_broken_for_one_payee_stops_no_reader_and_its_receipt_does_n
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_flood_of_broken_payments_is_listed_once_across_pages_and_hides_no_true_payment() {
+    const FLOOD: u32 = 100_000;
+    let cluster = three_firms();
+    let (file, (_payee, payee)) =
+        (cluster_file(&cluster), start_in(&cluster, "payee", 1, &OTHER_FIRM));
+    let own = ViewKeyFile::read(&cluster.path(".tidelog/payer-0/view.keys")).unwrap().keys;
+    let envelope = Envelope::payment(b"true", ["payer-1"], b"1").unwrap();
+    let sealed = ViewKeyring::new(file.committee.id(), own)
+        .seal(file.party_lists().newest(), "payer-0", Account(0), &envelope)
+        .unwrap();
+    let mut batch = vec![sealed.bytes().slice(..20); FLOOD as usize];
+    batch[FLOOD as usize - 2] = sealed.bytes().clone();
+    let slot = tokio::task::block_in_place(|| Writer::new(&cluster, 0).extend(&batch));
+
+    let topic = "payer-1".into();
+    let request = api::ReadRequest { topic, current: true, parts: true, ..Default::default() };
+    let mut pages = payee.grpc().read(request).await.unwrap();
+    let (mut paid, mut broken, mut full_pages) = (Vec::new(), Vec::new(), 0);
+    while let Some(page) = pages.get_mut().message().await.unwrap() {
+        full_pages += usize::from(!page.unreadable.is_empty());
+        assert!(page.unreadable.iter().all(|it| it.slot == slot.0 && it.reason == "broken"));
+        broken.extend(page.unreadable.iter().map(|it| it.index));
+        paid.extend(page.entries.into_iter().map(|it| (it.index, it.key)));
+    }
+    assert_eq!(paid, [(FLOOD - 2, "true".into())]);
+    assert!(full_pages > 1 && broken.into_iter().eq((0..FLOOD).filter(|it| *it != FLOOD - 2)));
+    assert_eq!(logged(&cluster).matches("is broken").count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_needs_no_restart_and_a_reader_without_the_new_key_names_it() {
     let cluster = three_firms();
     let (_payer, payer) = start(&cluster, &[]);
@@ -233,6 +274,31 @@ async fn a_rotation_needs_no_restart_and_a_reader_without_the_new_key_names_it()
     }
     copy();
     assert_eq!(supervisor.log(0, "").await, both);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_half_copied_at_a_handover_stops_no_payment_whose_key_was_read_before() {
+    let cluster = three_firms();
+    let (_payer, payer) = start(&cluster, &[]);
+    let (_payee, payee) = start_in(&cluster, "payee", 1, &OTHER_FIRM);
+    let (_rival, rival) =
+        start_in(&cluster, "rival", 2, &["--payer-key", ".tidelog/payer-2/payer.key"]);
+    for firm in 0..3 {
+        let path = cluster.path(&format!(".tidelog/payer-{firm}/view.keys"));
+        let text = fs::read(&path).unwrap();
+        fs::write(path, &text[..text.len() - 20]).unwrap();
+    }
+    cluster.change_charter(&["--refuse-other-topics", "true"]);
+    let paid = position(&payer.pay("invoice", "?to=payer-1", "1").await);
+    assert_eq!(payee.log(0, "&topic=payer-1").await, [(paid, "1".into())]);
+    // The lost half may hold the key to a payment that does not open.
+    loop {
+        let (status, problem) = send(rival.get("/v1/log?current=true")).await;
+        assert_eq!(status, 503, "{problem}");
+        if problem.to_string().contains("payer-2/view.keys") {
+            break;
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

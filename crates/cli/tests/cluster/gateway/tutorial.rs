@@ -135,17 +135,23 @@ fn the_commands_of_the_readme_work_on_a_cluster_of_dev_and_on_a_founded_one() {
     let readme = Page("../README.md").text();
     let script = blocks(readme, "sh").nth(1).unwrap().split_once('\n').unwrap().1;
     let script = script.replace("--follow", "--current");
-    for (mut cluster, last_words) in [
-        (Cluster::created(4), "@payer-0/invoice-1 pay alice 10\n"),
-        (founded(), "!foreign payer-0\n"),
+    // A founded cluster has no view keys beside its public file.
+    let (paid, told) = ("@payer-0/invoice-1 pay alice 10\n", "name its view.keys with");
+    let with_keys = format!("export TIDELOG_VIEW_KEYS=.tidelog/payer-0/view.keys\n{script}");
+    for (mut cluster, script, last_words) in [
+        (Cluster::created(4), &script, paid),
+        (founded(), &with_keys, paid),
+        (founded(), &script, "!foreign payer-0\n"),
     ] {
         cluster.start_all();
         let _gateway = super::harness::start(&cluster, &[]);
         let output = File::create(cluster.path("output")).unwrap();
-        assert!(Terminal::open(&cluster, &script, output).shell.0.wait().unwrap().success());
+        assert!(Terminal::open(&cluster, script, output).shell.0.wait().unwrap().success());
         let said = fs::read_to_string(cluster.path("output")).unwrap();
         assert!(said.contains("valid: paid by payer-0 under the key invoice-1"), "{said}");
         assert!(said.ends_with(last_words), "{said}");
+        let errors = fs::read_to_string(cluster.path("errors")).unwrap();
+        assert_eq!(errors.contains(told), last_words != paid, "{errors}");
     }
 }
 

@@ -40,7 +40,7 @@ async fn paying_receipts_standbys_and_restoring_need_no_mirror() {
         let (status, receipt) = cluster.get(3, &format!("/v1/receipts/{}/{}", at.slot, at.index));
         assert_eq!(status, 200, "{receipt}");
         fs::write(cluster.path("receipt.json"), receipt).unwrap();
-        assert!(cluster.ok(&["verify", "receipt.json"]).contains(&at.to_string()));
+        assert!(cluster.ok(&["verify", "receipt.json", "--sealed"]).contains(&at.to_string()));
     }
     assert!((0..4).all(|node| cluster.status(node)["retrieved"] == 0));
 

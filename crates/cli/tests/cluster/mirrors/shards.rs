@@ -139,7 +139,7 @@ fn every_kind_of_reader_is_served_and_a_payee_gets_its_payments_past_the_coordin
     let (status, receipt) = cluster.get(5, &format!("/v1/receipts/{slot}/{index}"));
     assert_eq!(status, 200, "{receipt}");
     fs::write(cluster.path("receipt.json"), receipt).unwrap();
-    cluster.ok(&["verify", "receipt.json"]);
+    cluster.ok(&["verify", "receipt.json", "--sealed"]);
 
     let [since, end] =
         [since, SystemTime::now()].map(|it| humantime::format_rfc3339_millis(it).to_string());
