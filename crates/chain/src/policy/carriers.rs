@@ -161,8 +161,9 @@ impl Carriers {
     }
 
     fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
-        if self.pool.get_mut(call).is_some_and(|it| it.note_received(now, bytes)) {
-            self.flights.note_received(now, call, bytes);
+        let Some(stream) = self.pool.get_mut(call) else { return };
+        if stream.note_received(now, bytes) {
+            self.flights.note_received(now, call, bytes, stream.is_home);
         }
     }
 
@@ -186,7 +187,7 @@ impl Carriers {
         }
         let has_caught_up = before.overtaken.is_some_and(|(by, _)| by <= stage);
         if has_caught_up && before.delay(now) > TOLERATED_DELAY {
-            self.pool.blame(now, before.validator, before.delay(now));
+            self.pool.note_late(now, before.validator, before.delay(now));
         }
     }
 
@@ -208,7 +209,7 @@ impl Carriers {
         let Some((place, sending)) = self.take_failed(now, call, batch) else { return };
         if self.flights.0[place].stale_at.replace(now).is_some() {
             network.has_failed(now, sending.validator);
-            self.pool.blame(now, sending.validator, FAILURE_PENALTY);
+            self.pool.note_failed(now, sending.validator);
         }
         // It was early, and was not parked. Nor will the later ones be, so all go again in one lane.
         if sending.stage < Stage::Parked && self.flights.0[place].sendings.is_empty() {
@@ -234,9 +235,9 @@ impl Carriers {
         };
         let is_leaving = self.pool.get(call).is_some_and(Stream::has_given_notice);
         self.failure_at = Some(now);
-        self.pool.blame(now, validator, FAILURE_PENALTY);
+        self.pool.note_failed(now, validator);
         match why {
-            // What is signed cannot be split. One carrier's word is not worth a takeover.
+            // What is signed cannot be split. A few liars' word is not worth a takeover.
             DropReason::TooLarge => {
                 let refusers = &mut self.flights.0[place].refusers;
                 refusers.push(validator);
@@ -280,7 +281,7 @@ impl Carriers {
         self.pool.standing_mut(validator).note_absent(now);
         if self.flights.uses(call) {
             self.failure_at = Some(now);
-            self.pool.blame(now, validator, FAILURE_PENALTY);
+            self.pool.note_failed(now, validator);
         }
         self.flights.note_closed(now, call, true);
     }
@@ -299,12 +300,16 @@ impl Carriers {
                 }
             } else if is_hedged && (was_alone || delay > TOLERATED_DELAY) {
                 // After a stall any sending may come first, so a lost race alone shows little.
-                self.pool.blame(now, validator, now - sent_at);
+                match stage {
+                    _ if is_ordered => self.pool.note_late(now, validator, now - sent_at),
+                    Stage::Sent => self.pool.note_failed(now, validator),
+                    _ => self.pool.note_withheld(now, validator),
+                }
                 if !is_ordered {
                     self.withdraw(now, network, call);
                 }
             } else if delay > TOLERATED_DELAY {
-                self.pool.blame(now, validator, delay);
+                self.pool.note_late(now, validator, delay);
             } else if stage < Stage::Dispersed
                 && flight.bytes() > SMALL_BATCH_BYTES
                 && !self.flights.uses(call)
@@ -383,7 +388,7 @@ impl Carriers {
             flights: &self.flights,
             usual_certificate: self.hedging.certificate.get(),
             usual_save: self.hedging.save.get(),
-            least_service: self.pool.least_service(now),
+            usual_service: self.pool.usual_service(now),
             room: self.room.unwrap_or(NO_ROOM),
         }
     }
@@ -443,7 +448,27 @@ impl Carriers {
             if self.flights.doubt_parking(place) {
                 self.failure_at = Some(now);
             }
+            // Behind another queue, it might not be sealed any sooner.
+            if self.flights.on(call).all(|it| it.stage != Stage::Received) {
+                self.recall(now, network, place);
+            }
             self.send(now, network, place, call);
+        }
+    }
+
+    /// Takes the flight at `place` back from the carriers that have only queued it, so that its hedge
+    /// is no second copy in the log. That closes their streams, and so must cost no other batch.
+    fn recall(&mut self, now: Duration, network: &mut Network, place: usize) {
+        for Sending { call, validator, sent_at, stage, .. } in
+            self.flights.0[place].sendings.clone()
+        {
+            let is_under_way =
+                |it: &Sending| matches!(it.stage, Stage::Dispersed | Stage::Certified);
+            if stage == Stage::Received && !self.flights.on(call).any(is_under_way) {
+                self.pool.note_late(now, validator, (now - sent_at) * RECALL_WEIGHT);
+                self.pool.close(network, call);
+                self.flights.note_closed(now, call, true);
+            }
         }
     }
 
@@ -509,12 +534,12 @@ impl Carriers {
         let is_slow = self.hedging.save.get() > GOOD_SAVE && self.room.is_some();
         let suspect = self.carrier.filter(|(_, since)| is_slow && *since + COMPARE_EVERY <= now);
         let choice = self.choice(now, network);
-        let is_near = |it: &&Stream| it.window.round_trip() < MUCH_FURTHER / 3;
         let other =
             suspect.and_then(|(it, _)| choice.for_keys(unsigned, |other| other.validator != it));
-        let stream = other.filter(is_near).or_else(|| choice.for_keys(unsigned, |_| true))?;
-        let (bytes, count) = advised_size(stream);
-        let bytes = bytes.min(stream.window.batch_bytes()).min(self.broken_uploads.most_bytes(now));
+        let stream =
+            other.filter(|it| !it.is_far()).or_else(|| choice.for_keys(unsigned, |_| true))?;
+        let bytes = choice.most_bytes(stream).min(self.broken_uploads.most_bytes(now));
+        let (_, count) = advised_size(stream);
         (self.chosen, self.signed_at) = (Some(stream.id), Some(now));
         self.hedging.earn(1);
         Some((bytes, count))

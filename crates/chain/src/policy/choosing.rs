@@ -32,7 +32,7 @@ pub struct Choice<'a> {
     /// How long a certificate and a proof have lately taken.
     pub usual_certificate: Duration,
     pub usual_save: Duration,
-    pub least_service: Duration,
+    pub usual_service: Duration,
     /// What the account may have parked.
     pub room: Room,
 }
@@ -45,26 +45,35 @@ impl<'a> Choice<'a> {
         is_fit: impl Fn(&Stream) -> bool,
     ) -> Option<&'a Stream> {
         let bytes = unsigned.count.saturating_mul(unsigned.mean_bytes);
+        let size = |stream: &Stream| bytes.min(self.most_bytes(stream));
         let cost = |stream: &Stream| {
             // The keys that do not fit go on waiting.
             let (most_bytes, most) = advised_size(stream);
             let taken = (most_bytes as f64 / bytes as f64).min(most as f64 / unsigned.count as f64);
-            self.cost(stream, false) + (self.now - unsigned.since).mul_f64((1.0 - taken).max(0.0))
+            let shortfall = (self.now - unsigned.since).mul_f64((1.0 - taken).max(0.0));
+            self.cost(stream, size(stream), false) + shortfall
         };
-        let size =
-            |stream: &Stream| bytes.min(advised_size(stream).0).min(stream.window.batch_bytes());
         self.best(self.flights.0.len(), size, is_fit, cost)
     }
 
     /// The same for another sending of the flight at `place`.
     pub fn for_flight(&self, place: usize) -> Option<&'a Stream> {
         let size = |_: &Stream| self.flights.0[place].bytes();
-        self.best(place, size, |it| self.may_take(place, it), |it| self.cost(it, true))
+        self.best(place, size, |it| self.may_take(place, it), |it| self.cost(it, size(it), true))
     }
 
     /// The best stream that lacks the oldest flight, whether or not it has room.
     pub fn for_oldest(&self) -> Option<&'a Stream> {
-        self.usable().filter(|it| self.may_take(0, it)).min_by_key(|it| self.cost(it, true))
+        self.usable()
+            .filter(|it| self.may_take(0, it))
+            .min_by_key(|it| self.cost(it, self.flights.0[0].bytes(), true))
+    }
+
+    /// The most bytes that a new batch for `stream` should have.
+    pub fn most_bytes(&self, stream: &Stream) -> usize {
+        let warm = self.pool.standing(stream).warm_bytes * LANE_GROWTH;
+        let most = advised_size(stream).0.min(stream.window.batch_bytes());
+        if stream.is_far() { most.min(warm) } else { most }
     }
 
     fn may_take(&self, place: usize, stream: &Stream) -> bool {
@@ -98,7 +107,8 @@ impl<'a> Choice<'a> {
 
     fn has_room(&self, stream: &Stream) -> bool {
         let queued = self.flights.on(stream.id).filter(|it| it.stage == Stage::Received);
-        queued.count() < MOST_QUEUED && stream.has_room(self.now)
+        let is_on_trial = self.pool.standing(stream).is_suspect && self.flights.uses(stream.id);
+        queued.count() < MOST_QUEUED && stream.has_room(self.now) && !is_on_trial
     }
 
     /// Whether a batch of so many `bytes` at `place` will count if it goes on `stream`. Unless it is
@@ -122,20 +132,25 @@ impl<'a> Choice<'a> {
             || uploading.iter().filter(|it| it.id != next.id).count() >= MOST_UPLOADING_STREAMS
     }
 
-    fn cost(&self, stream: &Stream, is_hedge: bool) -> Duration {
+    fn cost(&self, stream: &Stream, bytes: usize, is_hedge: bool) -> Duration {
         let (now, standing, sendings) =
             (self.now, self.pool.standing(stream), self.flights.on(stream.id));
         let (distance, untried) = match stream.validator == self.network.home() {
             true => (Duration::ZERO, Duration::ZERO),
-            false => (AWAY + stream.window.round_trip() * 2, UNTRIED_SERVICE),
+            false => (AWAY + stream.window.round_trip(), UNTRIED_SERVICE.max(self.usual_service)),
         };
+        let distance = distance + stream.slow_start(bytes) / 2;
         let queued = sendings.clone().filter(|it| it.stage == Stage::Received);
-        let service = standing.service(now).unwrap_or(untried).max(self.least_service);
+        // One that claimed to need no time would get all the batches of a large firm.
+        let service = standing.service(now).unwrap_or(untried).max(self.usual_service);
         let service = queued.map(|it| now - it.waits_since).fold(service, Duration::max);
-        let is_at_work = |it: &&Sending| {
-            it.stage < Stage::Certified || now < it.sent_at + self.usual_certificate
+        // A batch waits for those that are not dispersed. The others show how full the lane's link is.
+        let halves = |it: &Sending| match it.stage {
+            Stage::Sent | Stage::Received => 2,
+            Stage::Dispersed => 1,
+            _ => u32::from(now < it.sent_at + self.usual_certificate),
         };
-        let load = service * (1 + sendings.clone().filter(is_at_work).count() as u32);
+        let load = service + service * sendings.clone().map(halves).sum::<u32>() / 2;
         let late_at = sendings.filter_map(|it| self.late_at(it)).chain(stream.late_at()).min();
         let lateness = late_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
         let notice = NOTICE * u32::from(stream.has_given_notice());

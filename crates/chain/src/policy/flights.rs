@@ -53,7 +53,9 @@ impl Sending {
     /// From when the batch no longer relies on it, if others may be ahead for so long a `window`.
     fn given_up_at(&self, window: Duration) -> Option<Duration> {
         let orphaned_at = self.orphaned_at.filter(|_| self.stage < Stage::Parked);
-        let overtaken_at = self.overtaken.map(|(_, at)| at + self.grace);
+        // A batch in a queue that moves is mostly sealed before a hedge could win.
+        let moved_at = Some(self.waits_since + window).filter(|_| self.stage == Stage::Received);
+        let overtaken_at = self.overtaken.and_then(|(_, at)| moved_at.max(Some(at + self.grace)));
         Some(orphaned_at.into_iter().chain(overtaken_at).min()? + window)
     }
 }
@@ -191,8 +193,9 @@ impl Flights {
         self.on(call).next().is_some()
     }
 
-    /// Notes that the carrier of `call` has more of the stream's bytes: so many in all.
-    pub fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
+    /// Notes that the carrier of `call` has more of the stream's bytes: so many in all. Unless it
+    /// `is_home`, they have passed the gateway's own link, and so overtake the late uploads to others.
+    pub fn note_received(&mut self, now: Duration, call: CallId, bytes: u64, is_home: bool) {
         let mut uploads = Vec::new();
         for flight in &mut self.0 {
             let length = flight.bytes();
@@ -200,7 +203,7 @@ impl Flights {
             uploads.extend(flight.sendings.iter_mut().filter(is_uploading).map(|it| (it, length)));
         }
         uploads.sort_by_key(|(it, _)| it.end);
-        let mut allowed = Duration::ZERO;
+        let (mut allowed, mut prompt) = (Duration::ZERO, None);
         for (sending, length) in uploads {
             // An upload that progresses is not late.
             allowed += Duration::from_secs_f64(length as f64 / SLOWEST_UPLOAD);
@@ -208,8 +211,23 @@ impl Flights {
             if sending.end <= bytes {
                 (sending.stage, sending.waits_since) = (Stage::Received, now);
                 sending.was_prompt = now < sending.upload_due;
+                sending.overtaken.take_if(|(by, _)| *by == Stage::Received);
+                prompt = sending.was_prompt.then_some((sending.sent_at, length)).or(prompt);
             }
         }
+        let Some((sent_at, bytes)) = prompt.filter(|_| !is_home) else { return };
+        for other in self.comparable_with(bytes) {
+            if other.call != call && other.stage == Stage::Sent && other.sent_at < sent_at {
+                other.overtaken.get_or_insert((Stage::Received, now.max(other.upload_due)));
+            }
+        }
+    }
+
+    /// The sendings that one of so many `bytes` can overtake. A much smaller batch is quicker anywhere.
+    fn comparable_with(&mut self, bytes: usize) -> impl Iterator<Item = &mut Sending> {
+        let flights =
+            self.0.iter_mut().filter(move |it| it.bytes() <= 2 * bytes + SMALL_BATCH_BYTES);
+        flights.flat_map(|it| &mut it.sendings)
     }
 
     /// Moves the sending of the flight at `place` on `call` to `stage`. If that is news, it returns
@@ -231,27 +249,21 @@ impl Flights {
         // Any of a batch's sendings may be the one that a block has taken, unless a proof names it.
         let is_own = stage == Stage::Certified || lane == Some(before.validator);
         let sent_at = sent_at.filter(|_| !is_own).unwrap_or(before.sent_at);
-        for flight in &mut self.0 {
-            // A much smaller batch is quicker in any lane.
-            let is_fair = flight.bytes() <= 2 * bytes + SMALL_BATCH_BYTES;
-            for other in &mut flight.sendings {
-                if other.call == call {
-                    // The time behind the stream's own batches is not the carrier's fault.
-                    if before.stage < Stage::Dispersed && other.stage == Stage::Received {
-                        other.waits_since = now;
-                    }
-                } else if is_fair
-                    && stage >= Stage::Certified
-                    && other.sent_at < sent_at
-                    // If both uploads were slow, they have shared the gateway's own link.
-                    && (before.was_prompt || other.stage > Stage::Sent)
-                    && other.stage < stage.min(Stage::Parked)
-                {
-                    other
-                        .overtaken
-                        .get_or_insert((stage.min(Stage::Parked), now.max(sent_at + soonest)));
-                }
+        let reached = stage.min(Stage::Parked);
+        for other in self.comparable_with(bytes).filter(|_| stage >= Stage::Certified) {
+            // If both uploads were slow, they have shared the gateway's own link.
+            let is_behind =
+                other.stage < reached && (before.was_prompt || other.stage > Stage::Sent);
+            if other.call != call && other.sent_at < sent_at && is_behind {
+                let (by, _) = other.overtaken.get_or_insert((reached, now.max(sent_at + soonest)));
+                *by = (*by).max(Stage::Certified);
             }
+        }
+        // The time behind the stream's own batches is not the carrier's fault.
+        let queued = self.0.iter_mut().flat_map(|it| &mut it.sendings);
+        for other in queued.filter(|it| it.call == call && it.stage == Stage::Received) {
+            other.waits_since =
+                if before.stage < Stage::Dispersed { now } else { other.waits_since };
         }
         Some(before)
     }

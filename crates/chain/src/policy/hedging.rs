@@ -69,7 +69,7 @@ impl Hedging {
     /// How soon a sending can plausibly reach `stage`. A liar could otherwise overtake everybody.
     pub fn soonest(&self, stage: Stage) -> Duration {
         match stage {
-            Stage::Certified => self.certificate.get().min(OVERTAKEN_FOR) / 2,
+            Stage::Certified => self.certificate.get(),
             Stage::Parked => self.quickest_save().min(SOONEST_PARKED),
             _ => Duration::ZERO,
         }
@@ -88,9 +88,10 @@ impl Hedging {
         self.credit = self.credit.saturating_sub(BATCHES_PER_HEDGE);
     }
 
-    /// When the timer of the `oldest` flight runs out.
+    /// When the timer of the `oldest` flight runs out. Only its first hedge starts that anew, or
+    /// liars could pass it around.
     pub fn timeout(&self, oldest: &Flight) -> Option<Duration> {
-        let since = oldest.sendings.iter().map(|it| it.waits_since + it.grace).max()?;
+        let since = oldest.sendings.iter().take(2).map(|it| it.waits_since + it.grace).max()?;
         Some(since.max(self.timed_out.0) + self.patience.get())
     }
 

@@ -6,6 +6,8 @@ use std::time::Duration;
 /// second. That grows each time that it was given up, but only so far while others do answer.
 pub const SILENCE: Duration = Duration::from_millis(500);
 pub const LONGEST_SILENCE: Duration = Duration::from_secs(2);
+/// The most that honestly lies between two heartbeats, if no packet is lost.
+pub const HEARD_EVERY: Duration = Duration::from_millis(350);
 /// For how long the other must have been heard. After an outage of the own link, one is the first.
 pub const STEADY: Duration = Duration::from_millis(200);
 /// How much longer a silent stream is kept if nobody answers, or if it has no batch.
@@ -27,8 +29,8 @@ pub const REVIEW_EVERY: Duration = Duration::from_millis(200);
 pub const SURVEYED: usize = 48;
 pub const SURVEY_WIDTH: usize = 12;
 pub const SURVEY_EVERY: Duration = Duration::from_secs(600);
-/// The first time may have met a busy moment, so each is asked once more after this long.
-pub const SECOND_SURVEY_AFTER: Duration = Duration::from_secs(5);
+/// A time that may have met a busy moment is taken again after this long.
+pub const SURVEY_AGAIN_AFTER: Duration = Duration::from_secs(3);
 /// For how long a validator whose stream has failed is no spare.
 pub const ABSENCE: Duration = Duration::from_secs(1);
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(16);
@@ -37,7 +39,9 @@ pub const LONGEST_ABSENCE: Duration = Duration::from_secs(16);
 pub const AWAY: Duration = Duration::from_millis(30);
 /// The time that an untried one is assumed to need for a dispersal, and the most that is believed.
 pub const UNTRIED_SERVICE: Duration = Duration::from_millis(50);
-pub const LONGEST_SERVICE: Duration = Duration::from_millis(250);
+pub const LONGEST_SERVICE: Duration = Duration::from_millis(500);
+/// The most that one carrier is assumed to need because the others do.
+pub const LONGEST_USUAL_SERVICE: Duration = Duration::from_millis(125);
 /// What it costs to wait for a carrier that has no room, and for one that cannot take the batch
 /// until its predecessors have counted.
 pub const FULL: Duration = Duration::from_millis(150);
@@ -50,19 +54,22 @@ pub const CERTIFICATE_SLACK: Duration = Duration::from_millis(100);
 pub const SAVE_SLACK: Duration = Duration::from_millis(200);
 /// Beyond that, lateness costs this many times its length, since what is late is often very late.
 pub const LATENESS_WEIGHT: u32 = 3;
-/// A carrier is blamed if it is overtaken for longer than this. Its penalty is that time, up to the
-/// longest, and a failure has one of its own.
+/// A carrier is blamed if it is overtaken for longer than this. Its penalty follows such times, and a
+/// failure has the longest.
 pub const TOLERATED_DELAY: Duration = Duration::from_millis(200);
-pub const FAILURE_PENALTY: Duration = Duration::from_secs(1);
-pub const LONGEST_PENALTY: Duration = Duration::from_secs(2);
+pub const FAILURE_PENALTY: Duration = Duration::from_secs(2);
+/// A batch that is taken back counts as if it had waited so many times as long.
+pub const RECALL_WEIGHT: u32 = 4;
 /// For how long a carrier's times and penalties count. A penalty's grows, if the next comes within
 /// the probation.
 pub const MEMORY: Duration = Duration::from_secs(10);
 pub const LONGEST_MEMORY: Duration = Duration::from_secs(640);
 pub const PROBATION: Duration = Duration::from_secs(30);
-/// Once so many carriers have a failure held against them, all that have not served of late cost this.
-pub const FAILURES_FOR_CAUTION: usize = 3;
+/// Once so many carriers have lately withheld batches, all that have not served of late cost this.
+/// For a hedge they always cost more.
+pub const WITHHOLDERS_FOR_CAUTION: usize = 3;
 pub const CAUTION: Duration = Duration::from_millis(500);
+pub const HEDGE_CAUTION: Duration = Duration::from_secs(1);
 /// While saves take longer than on a good day, a batch goes to another near carrier this often.
 pub const GOOD_SAVE: Duration = Duration::from_millis(700);
 pub const COMPARE_EVERY: Duration = Duration::from_secs(3);
@@ -76,6 +83,9 @@ pub const MOST_GRACE: u32 = 3;
 /// What a new connection sends in its first round trip, and what a lane disperses in that time.
 pub const FIRST_FLIGHT_BYTES: usize = 14_000;
 pub const FIRST_DISPERSAL_BYTES: usize = 50_000;
+/// A batch for a far lane is at most so many times the largest that it has had, since its slow start
+/// would hold up all later batches.
+pub const LANE_GROWTH: usize = 2;
 /// The most that an upload's slow start is allowed. A liar chooses its own distance.
 pub const LONGEST_SLOW_START: Duration = Duration::from_millis(800);
 /// A difference of so many bytes hardly changes how long a batch takes.
@@ -91,7 +101,7 @@ pub const SAVE_PATIENCE_STEP: Duration = Duration::from_millis(750);
 pub const TAKEOVER_CARRIERS: usize = 3;
 pub const MOST_SENDINGS: usize = 6;
 /// A batch is packed afresh once so many carriers have called it too large.
-pub const MOST_REFUSERS: usize = 2;
+pub const MOST_REFUSERS: usize = 4;
 /// For how long all batches go through one lane, after one was stale that could have been parked.
 pub const UNPARKED_FOR: Duration = Duration::from_secs(2);
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::parameters::{LONGEST_MEMORY, LONGEST_PENALTY, MEMORY, PROBATION};
+use super::parameters::{FAILURE_PENALTY, LONGEST_MEMORY, MEMORY, PROBATION};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Penalty {
@@ -13,8 +13,10 @@ pub struct Penalty {
 }
 
 impl Penalty {
+    /// It fades evenly, so that a gateway which is short of lanes comes back sooner.
     pub fn get(&self, now: Duration) -> Duration {
-        if now < self.since + self.memory { self.delay } else { Duration::ZERO }
+        let left = (self.since + self.memory).saturating_sub(now);
+        self.delay.mul_f64(left.div_duration_f64(self.memory.max(MEMORY)))
     }
 
     /// Whether it counts, or has only just ended.
@@ -22,13 +24,24 @@ impl Penalty {
         !self.memory.is_zero() && now < self.since + self.memory + PROBATION.max(self.memory)
     }
 
-    /// Makes it at least `delay`. One that comes soon after the last has ended counts four times as long.
+    /// Makes it at least `delay`, for a failure.
     pub fn raise(&mut self, now: Duration, delay: Duration) {
-        if self.since + self.memory <= now {
-            let longer = if self.is_recent(now) { self.memory * 4 } else { Duration::ZERO };
-            (self.delay, self.memory) = (Duration::ZERO, longer.clamp(MEMORY, LONGEST_MEMORY));
+        self.set(now, self.get(now).max(delay), 4);
+    }
+
+    /// Moves it a part of the way up to `delay`. Every lane loses a packet now and then.
+    pub fn nudge(&mut self, now: Duration, delay: Duration) {
+        let present = self.get(now);
+        self.set(now, present + delay.saturating_sub(present) / 4, 2);
+    }
+
+    /// One that comes when the last has mostly faded counts `growth` times as long.
+    fn set(&mut self, now: Duration, delay: Duration, growth: u32) {
+        if self.since + self.memory / 2 <= now {
+            let longer = if self.is_recent(now) { self.memory * growth } else { Duration::ZERO };
+            self.memory = longer.clamp(MEMORY, LONGEST_MEMORY);
         }
-        (self.delay, self.since) = (self.delay.max(delay.min(LONGEST_PENALTY)), now);
+        (self.delay, self.since) = (delay.min(FAILURE_PENALTY), now);
     }
 
     /// Halves it for a batch that has counted in good time, if that was sent afterwards.

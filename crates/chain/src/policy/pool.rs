@@ -21,9 +21,10 @@ pub struct Pool {
     streams: Vec<Stream>,
     /// Of every validator to which it has had a stream.
     standings: BTreeMap<ValidatorId, Standing>,
-    /// What is held against all that have not served of late, since several have just failed.
+    /// What is held against all that have not served of late, since several have just withheld batches.
     /// The nearest may all lie, and to try each would cost a hedge for each.
     caution: Penalty,
+    withholders: BTreeMap<ValidatorId, Duration>,
     /// When the streams are next compared with those that it wants.
     review_at: Duration,
 }
@@ -57,19 +58,29 @@ impl Pool {
     pub fn penalty(&self, now: Duration, stream: &Stream, is_hedge: bool) -> Duration {
         let Standing { penalty, served_at, .. } = self.standing(stream);
         let is_stranger = served_at.is_none_or(|at| at + MEMORY <= now);
-        let caution = if is_hedge { FAILURE_PENALTY } else { self.caution.get(now) };
+        let caution = if is_hedge { HEDGE_CAUTION } else { self.caution.get(now) };
         penalty.get(now) + caution * u32::from(is_stranger)
     }
 
-    /// Notes that `validator` has held a batch up for so long.
-    pub fn blame(&mut self, now: Duration, validator: ValidatorId, delay: Duration) {
-        self.standing_mut(validator).penalty.raise(now, delay);
-        if delay < FAILURE_PENALTY {
-            return;
-        }
-        self.standing_mut(validator).served_at = None;
-        let failed = self.standings.values().filter(|it| it.penalty.get(now) >= FAILURE_PENALTY);
-        if failed.count() >= FAILURES_FOR_CAUTION || self.caution.is_recent(now) {
+    /// Notes that `validator` has held a batch up for so long, though it has then gone on.
+    pub fn note_late(&mut self, now: Duration, validator: ValidatorId, delay: Duration) {
+        self.standing_mut(validator).penalty.nudge(now, delay);
+    }
+
+    /// Notes that `validator` has not carried a batch.
+    pub fn note_failed(&mut self, now: Duration, validator: ValidatorId) {
+        let standing = self.standing_mut(validator);
+        standing.penalty.raise(now, FAILURE_PENALTY);
+        standing.served_at = None;
+    }
+
+    /// The same if it had the whole batch and kept answering, so that only a hedge has shown that.
+    pub fn note_withheld(&mut self, now: Duration, validator: ValidatorId) {
+        self.note_failed(now, validator);
+        self.standing_mut(validator).is_suspect = true;
+        self.withholders.retain(|_, at| now < *at + MEMORY);
+        self.withholders.insert(validator, now);
+        if self.withholders.len() >= WITHHOLDERS_FOR_CAUTION || self.caution.is_recent(now) {
             self.caution.raise(now, CAUTION);
         }
     }
@@ -78,16 +89,18 @@ impl Pool {
     pub fn praise(&mut self, now: Duration, validator: ValidatorId, sent_at: Duration) {
         let standing = self.standing_mut(validator);
         standing.penalty.lower(sent_at);
-        standing.served_at = Some(now).filter(|_| standing.penalty.get(now) < FAILURE_PENALTY);
+        standing.is_suspect = false;
+        standing.served_at = Some(now).filter(|_| standing.penalty.get(now) < CAUTION);
     }
 
-    /// The least time that a carrier is believed to need for a dispersal. One that claimed to need
-    /// none would get all the batches of a large firm.
-    pub fn least_service(&self, now: Duration) -> Duration {
+    /// The median time that carriers have lately needed for a dispersal, if there are several.
+    pub fn usual_service(&self, now: Duration) -> Duration {
         let times = self.streams.iter().filter_map(|it| self.standing(it).service(now));
         let mut times = Vec::from_iter(times);
         times.sort_unstable();
-        times.get(times.len() / 2).filter(|_| times.len() > 2).map_or(Duration::ZERO, |it| *it / 2)
+        let median = if times.len() > 1 { times[(times.len() - 1) / 2] } else { Duration::ZERO };
+        // A longer one shows crowded lanes, and says nothing of the others.
+        median.min(LONGEST_USUAL_SERVICE)
     }
 
     /// The stream to `validator`, which is opened if there is none.
@@ -116,8 +129,8 @@ impl Pool {
             (self.standings.get_mut(&stream.validator)?, now - stream.heard_at);
         if let CarryEvent::Advice(advice) = event {
             if stream.advice.replace(*advice).is_none() {
-                let latency = standing.note_latency(now, now - stream.opened_at);
-                stream.window.note_round_trip(latency / 2);
+                standing.note_latency(now, now - stream.opened_at);
+                stream.window.note_round_trip((now - stream.opened_at) / 2);
                 self.review_at = Duration::ZERO;
             }
             standing.silence.answered(silence);
@@ -132,7 +145,9 @@ impl Pool {
     }
 
     fn silent_at(&self, stream: &Stream) -> Duration {
-        stream.heard_at + self.standing(stream).silence.get()
+        // A lost packet takes two round trips to come again.
+        let repeated = (HEARD_EVERY + stream.window.round_trip() * 2).min(2 * SILENCE);
+        stream.heard_at + self.standing(stream).silence.get().max(repeated)
     }
 
     /// When `stream` is given up in any case, since its connection may be what is dead.

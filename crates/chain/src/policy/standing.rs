@@ -19,6 +19,8 @@ pub struct Standing {
     /// Its last two times from *received* to *dispersed*, and when the last ended.
     service: Option<([Duration; 2], Duration)>,
     pub penalty: Penalty,
+    /// Whether it has withheld a batch, and has ordered none since.
+    pub is_suspect: bool,
     /// When a batch last counted in its lane.
     pub served_at: Option<Duration>,
     /// How long it was last left alone after its stream had failed, and until when.
@@ -34,6 +36,7 @@ impl Default for Standing {
             warm_bytes: FIRST_DISPERSAL_BYTES,
             service: None,
             penalty: Penalty::default(),
+            is_suspect: false,
             served_at: None,
             absence: Default::default(),
         }
@@ -41,11 +44,12 @@ impl Default for Standing {
 }
 
 impl Standing {
-    /// Notes a `latency`, and returns the least.
-    pub fn note_latency(&mut self, now: Duration, latency: Duration) -> Duration {
-        self.survey_at =
-            now + if self.latency.is_some() { SURVEY_EVERY } else { SECOND_SURVEY_AFTER };
-        *self.latency.insert(self.latency.map_or(latency, |it| it.min(latency)))
+    /// Notes a `latency`. A first one, or one that is far above the least, may have met a busy moment
+    /// or a full link, and is soon measured again.
+    pub fn note_latency(&mut self, now: Duration, latency: Duration) {
+        let is_settled = self.latency.is_some_and(|least| latency < least * 2 + AWAY);
+        self.survey_at = now + if is_settled { SURVEY_EVERY } else { SURVEY_AGAIN_AFTER };
+        self.latency = Some(self.latency.map_or(latency, |it| it.min(latency)));
     }
 
     pub fn note_service(&mut self, now: Duration, time: Duration) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_core::{Advice, SignedBatch, ValidatorId};
 
 use super::network::Network;
-use super::parameters::{FIRST_FLIGHT_BYTES, LONGEST_INTERVAL, SILENCE, UPLOAD_SLACK, UPLOADS};
+use super::parameters::*;
 use super::upload_window::UploadWindow;
 use crate::calls::CallId;
 
@@ -26,6 +26,7 @@ struct Upload {
 pub struct Stream {
     pub id: CallId,
     pub validator: ValidatorId,
+    pub is_home: bool,
     pub opened_at: Duration,
     pub advice: Option<Advice>,
     /// When the carrier last said anything, or else when the stream was opened.
@@ -47,6 +48,7 @@ impl Stream {
         Self {
             id: network.open(validator),
             validator,
+            is_home: validator == network.home(),
             opened_at: now,
             advice: None,
             heard_at: now,
@@ -80,6 +82,11 @@ impl Stream {
     /// How long TCP may need to gather speed for so many more `bytes`.
     pub fn slow_start(&self, bytes: usize) -> Duration {
         self.window.round_trip() * doublings(self.warm_bytes, self.on_the_way() + bytes)
+    }
+
+    /// Whether the carrier is in another region.
+    pub fn is_far(&self) -> bool {
+        !self.is_home && self.window.round_trip() >= MUCH_FURTHER / 3
     }
 
     pub fn note_heard(&mut self, now: Duration) {
