@@ -18,7 +18,7 @@ use crate::policy::{
 };
 use crate::rules::{
     Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
-    Reader, Retention, Size, Stated, Writer,
+    Reader, Retention, Size, Stated, WINDOW, Writer,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -709,6 +709,7 @@ impl Payer {
             since: self.waits_from(first)?,
             count: pending.len().saturating_sub(signed.sum()).min(most),
             mean_bytes: pending.mean_bytes()?,
+            is_window_tight: self.unanswered() >= WINDOW / 2,
         })
     }
 }

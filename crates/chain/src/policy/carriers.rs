@@ -169,9 +169,8 @@ impl Carriers {
 
     fn note_stage(&mut self, now: Duration, call: CallId, batch: &Digest, stage: Stage) {
         let Some(place) = self.flights.place_of(batch) else { return };
-        let Some(before) =
-            self.flights.reach(now, place, call, (stage, self.hedging.soonest(stage)))
-        else {
+        let overtakes_at = |sent_at| self.hedging.overtakes_at(now, sent_at, stage);
+        let Some(before) = self.flights.reach(now, place, call, stage, overtakes_at) else {
             return;
         };
         self.note_received(now, call, before.end);
@@ -388,6 +387,7 @@ impl Carriers {
             flights: &self.flights,
             usual_certificate: self.hedging.certificate.get(),
             usual_save: self.hedging.save.get(),
+            unevenness: self.hedging.unevenness(),
             usual_service: self.pool.usual_service(now),
             room: self.room.unwrap_or(NO_ROOM),
         }

@@ -21,6 +21,8 @@ pub struct Unsigned {
     pub since: Duration,
     pub count: usize,
     pub mean_bytes: usize,
+    /// Whether it has half as many batches unanswered as it may.
+    pub is_window_tight: bool,
 }
 
 /// All that the choice depends on.
@@ -32,6 +34,7 @@ pub struct Choice<'a> {
     /// How long a certificate and a proof have lately taken.
     pub usual_certificate: Duration,
     pub usual_save: Duration,
+    pub unevenness: Duration,
     pub usual_service: Duration,
     /// What the account may have parked.
     pub room: Room,
@@ -46,11 +49,21 @@ impl<'a> Choice<'a> {
     ) -> Option<&'a Stream> {
         let bytes = unsigned.count.saturating_mul(unsigned.mean_bytes);
         let size = |stream: &Stream| bytes.min(self.most_bytes(stream));
+        let share = |stream: &Stream, most_bytes: usize| {
+            let by_count = advised_size(stream).1 as f64 / unsigned.count as f64;
+            (most_bytes as f64 / bytes as f64).min(by_count).min(1.0)
+        };
+        let best_share = self.usable().map(|it| share(it, size(it))).fold(f64::EPSILON, f64::max);
+        let waited = self.now - unsigned.since;
         let cost = |stream: &Stream| {
-            // The keys that do not fit go on waiting.
-            let (most_bytes, most) = advised_size(stream);
-            let taken = (most_bytes as f64 / bytes as f64).min(most as f64 / unsigned.count as f64);
-            let shortfall = (self.now - unsigned.since).mul_f64((1.0 - taken).max(0.0));
+            // The keys that do not fit go on waiting. Once few more batches may be unanswered, a
+            // small one also takes the place of a large one.
+            let shortfall = match unsigned.is_window_tight {
+                true => waited
+                    .min(LONGEST_SHORTFALL)
+                    .mul_f64(1.0 - share(stream, size(stream)) / best_share),
+                false => waited.mul_f64(1.0 - share(stream, advised_size(stream).0)),
+            };
             self.cost(stream, size(stream), false) + shortfall
         };
         self.best(self.flights.0.len(), size, is_fit, cost)
@@ -165,7 +178,7 @@ impl<'a> Choice<'a> {
     fn late_at(&self, sending: &Sending) -> Option<Duration> {
         let usual = match sending.stage {
             Stage::Parked | Stage::Counted => None,
-            Stage::Certified => Some(self.usual_save + SAVE_SLACK),
+            Stage::Certified => Some(self.usual_save + SAVE_SLACK + self.unevenness),
             _ => Some(self.usual_certificate + CERTIFICATE_SLACK),
         };
         let due = usual.map(|it| sending.sent_at + sending.grace + it);

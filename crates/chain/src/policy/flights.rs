@@ -231,13 +231,14 @@ impl Flights {
     }
 
     /// Moves the sending of the flight at `place` on `call` to `stage`. If that is news, it returns
-    /// the sending as it was. It overtakes others only once it is `soonest` old.
+    /// the sending as it was. `overtakes_at` says from when one that was made at some time overtakes.
     pub fn reach(
         &mut self,
         now: Duration,
         place: usize,
         call: CallId,
-        (stage, soonest): (Stage, Duration),
+        stage: Stage,
+        overtakes_at: impl Fn(Duration) -> Duration,
     ) -> Option<Sending> {
         let Flight { sent_at, lane, .. } = self.0[place];
         let bytes = self.0[place].bytes();
@@ -255,7 +256,7 @@ impl Flights {
             let is_behind =
                 other.stage < reached && (before.was_prompt || other.stage > Stage::Sent);
             if other.call != call && other.sent_at < sent_at && is_behind {
-                let (by, _) = other.overtaken.get_or_insert((reached, now.max(sent_at + soonest)));
+                let (by, _) = other.overtaken.get_or_insert((reached, overtakes_at(sent_at)));
                 *by = (*by).max(Stage::Certified);
             }
         }

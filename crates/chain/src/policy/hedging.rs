@@ -66,8 +66,19 @@ impl Hedging {
         self.earn(BATCHES_PER_HEDGE);
     }
 
+    /// How much further apart than on a good day blocks may take two lanes' batches, in a slow log.
+    pub fn unevenness(&self) -> Duration {
+        (self.quickest_save().min(self.save.get()) / 2).saturating_sub(OVERTAKEN_FOR)
+    }
+
+    /// From when a sending that was made at `sent_at`, and has reached `stage` by `now`, overtakes.
+    pub fn overtakes_at(&self, now: Duration, sent_at: Duration, stage: Stage) -> Duration {
+        let slack = if stage >= Stage::Parked { self.unevenness() } else { Duration::ZERO };
+        now.max(sent_at + self.soonest(stage)) + slack
+    }
+
     /// How soon a sending can plausibly reach `stage`. A liar could otherwise overtake everybody.
-    pub fn soonest(&self, stage: Stage) -> Duration {
+    fn soonest(&self, stage: Stage) -> Duration {
         match stage {
             Stage::Certified => self.certificate.get(),
             Stage::Parked => self.quickest_save().min(SOONEST_PARKED),

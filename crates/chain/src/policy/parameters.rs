@@ -46,6 +46,8 @@ pub const LONGEST_USUAL_SERVICE: Duration = Duration::from_millis(125);
 /// until its predecessors have counted.
 pub const FULL: Duration = Duration::from_millis(150);
 pub const OUT_OF_LINE: Duration = Duration::from_millis(400);
+/// The most that a small batch costs when large ones are needed.
+pub const LONGEST_SHORTFALL: Duration = Duration::from_secs(2);
 /// What a carrier costs that has given notice of a handover.
 pub const NOTICE: Duration = Duration::from_secs(2);
 /// By how much an upload, a certificate and a proof may be later than usual at no cost.

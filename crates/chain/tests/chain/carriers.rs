@@ -286,6 +286,26 @@ fn a_log_that_is_always_slow_brings_few_hedges_and_no_takeover() {
     firm.assert_no_takeover();
 }
 
+/// With saves of 3 s, the 32 unanswered batches hold its load only if all of them are large.
+#[test]
+fn a_large_firm_keeps_up_with_few_hedges_while_the_order_is_slow_and_uneven() {
+    let mut firm = Firm::new(48, 12, |world| {
+        world.set_all(|it| (it.lane_rate, it.downlink) = (5e6, 10e6));
+        world.save = seconds(3);
+    });
+    firm.load = (12, 25_000);
+    let mut run = |time: u64| {
+        let waits = (0..10 * time).map(|step| {
+            firm.world.save = ms(2500 + step * 370 % 1000);
+            firm.run(2 * TICK)
+        });
+        (waits.max().unwrap(), firm.hedges())
+    };
+    let ((_, before), (longest, after)) = (run(25), run(10));
+    assert_at_most(longest, 4500);
+    assert!(after - before <= 2, "{} hedges", after - before);
+}
+
 #[test]
 fn slow_start_after_a_step_in_load_brings_no_hedge() {
     let mut firm = Firm::new(7, 3, |world| world.set_all(|it| it.warm_bytes = 14_000));
