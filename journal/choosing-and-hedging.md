@@ -47,10 +47,13 @@ The opening bell has two steps in load, and then 30 gateways at one validator. E
 | choosing and hedging, as first built | 907, 2,255, 2,643 | 0.0082 | 1,658, 1,247 | 0.0062 |
 | penalties follow the mean delay and fade, and uploads overtake | 783, 1,783, 2,119 | 0.0016 | 1,952, 2,207 | 0.0060 |
 | far lanes grow twofold, congestion shows in connecting, and queued batches are taken back | 755, 1,255, 1,425 | 0.0010 | 1,608, 1,567 | 0.0037 |
+| the same and the changes for a slow order, on another machine | 767, 1,751, 2,000 | 0.0034 | | |
 
 - **A lost packet barred a lane.** At 0.02% of loss, most batches of 1.3 MB lose one, and some are then overtaken for 0.3 s. A flat penalty that grew fourfold drove the firm to far lanes within 20 s, with no fault at all.
 - **A thin validator was tried again with a real batch,** which cost a second hedge, and barred it for 40 s just when the firm needed it. The time to connect shows the same queue for nothing.
 - **The median as the cost of an untried carrier** kept the bell's large firm in its two crowded lanes, whose times were all that it knew. That median now has a cap.
+- **The large firm's p99 is on both sides of its bound of 1,500.** In the worse run, a thin validator was still tried again too early, and home came back from its restart with cold connections that the gateway took for warm.
+  We did not try the obvious cure, which is to let a lane that has failed grow twofold like a far one.
 - **The bell still misses its bound of 0.001 on repeats.** A lane that 30 gateways crowd holds a batch for 0.5 to 1.1 s, and the hedge then races it. A stream can take batches back only by closing, which it does not do while others are under way. A message that withdraws one batch would end that.
 
 In `scenarios/gateways/one-account-24.toml`, one account brought 100,000 sealed payments a second over eight near lanes with a p99 of 1,055 ms, and another 230 Mbps of 2 KB with 819. From a cold start the longest wait was 2,638.
