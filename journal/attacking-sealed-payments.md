@@ -61,10 +61,11 @@ A founded cluster has no view keys beside its cluster file. The README now names
 | test | result |
 | --- | --- |
 | Two runs of 24 clients at a gateway and its standby, with deadlines, cancellations and retries. Eight rotations each were paired with kills, pauses, a folder from before the rotations, and an empty one. One run had two mirrors of two shards. | 7,734 keys got 20,538 final answers, and no key got two different ones. The payer, the standby, the payee's gateway, a follower and statements at each mirror listed the same 7,151 payments, with the same data and disclosures. |
+| One run of seven validators, with gRPC streams of 3 KB payments and six rotations, while the carrier was paused every two seconds | 72,660 payments, 23 hedges and up to four carriers at once. The payee read each once, where its payer was told. |
 | Markers in the keys and data of those runs, in text, hex and base64 | None was in a node's folder, a log, a metric, a status page, the third firm's gateway, or its `read --copies`, which had over 1,000 stale copies. |
 | A payee's view key from before a rotation | It read up to the rotation, and then failed with the name of the next key. |
 | `--payer-keys` on a founded cluster | The former signing key got 503. The new one got 503, which named the view key, until that was appended. An earlier idempotency key kept its position. |
 | A key file in 23 forms that editors save, and cut off at 120 places | 19 forms were read alike. Four were refused: an empty file, and those with colour codes, a NUL, or bare carriage returns. Every cut was refused, and no error quoted a secret. |
 | 99,999 broken payments and a true one in one batch, over gRPC | Each was listed once across the pages, with one warning. |
 
-The runs did not replay another account's ciphertext, which a test of the gateway does, and did not reach the limits on parties and topics.
+No run counted parked batches, and none had delays on its links. The runs did not replay another account's ciphertext, which a test of the gateway does, and did not reach the limits on parties and topics.
