@@ -125,15 +125,19 @@ pub mod dealing {
     pub const CREDIT: (f64, f64) = (0.25, 256.0);
     /// The weight of the newest batch in what is usual.
     pub const USUAL_WEIGHT: f64 = 1.0 / 16.0;
-    /// In seconds a second: how fast the least time for a fetch is forgotten. Repairs wait while new
-    /// batches take longer than that, or they would fill every link that had room to spare.
+    /// A shard gets a repair only while its batches take at most this much longer than the least that
+    /// batches have taken. Otherwise repairs would build a queue on every link with room to spare.
+    pub const REPAIR_DELAY: Duration = Duration::from_millis(50);
+    /// Or while it owes so few bytes, which take a thin link about as long.
+    pub const REPAIR_BYTES: f64 = 128e3;
+    /// In seconds a second: how fast that least time is forgotten.
     pub const UNQUEUED_DRIFT: f64 = 0.002;
     /// In seconds: how long a shard's rate is remembered, and for how much of that `FIRST_RATE` counts.
     pub const MEMORY: (f64, f64) = (1.0, 0.05);
     /// In bytes a second: what is expected of a shard that has been idle.
     pub const FIRST_RATE: f64 = 4e6;
-    /// In seconds of its rate: how much a shard may owe, and how much of that may be repairs.
-    pub const AHEAD: (f64, f64) = (1.5, 0.2);
+    /// In seconds of its rate: how much a shard may owe.
+    pub const AHEAD: f64 = 1.5;
     /// In bytes: the least and the most that it may owe, whatever its rate.
     pub const AHEAD_BYTES: (f64, f64) = (8e6, 128e6);
     /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.

@@ -77,6 +77,8 @@ pub struct Dealer {
     usual: [Duration; 2],
     /// The least that fetching has lately taken, which is with no queues.
     unqueued: Duration,
+    /// When a shard last owed a repair.
+    repaired_at: Duration,
     /// How many late batches may be dealt again.
     credit: f64,
     /// How many slots that no shard holds are being looked up in the coordinator's own log.
@@ -100,6 +102,7 @@ impl Dealer {
             names,
             usual,
             unqueued: LATE,
+            repaired_at: Duration::ZERO,
             credit,
             looking_up,
             last_round,
@@ -245,7 +248,9 @@ impl Dealer {
         }
         timer.reached(now + ROUND);
         let time = now - mem::replace(&mut self.last_round, now);
-        self.unqueued = self.usual[0].min(self.unqueued + time.mul_f64(UNQUEUED_DRIFT));
+        // It must not get used to the queues that repairs make.
+        let drift = if now >= self.repaired_at + GONE { UNQUEUED_DRIFT } else { 0.0 };
+        self.unqueued = self.usual[0].min(self.unqueued + time.mul_f64(drift));
         for (id, shard) in &mut self.shards {
             shard.age(time);
             // The coordinator may itself have stood still.
@@ -275,14 +280,13 @@ impl Dealer {
     }
 
     fn deal_all(&mut self, now: Duration) {
-        self.shards.values_mut().for_each(|it| (it.owed, it.has_queue) = Default::default());
-        let mut turns = Vec::new();
+        self.shards.values_mut().for_each(|it| it.owed = 0);
+        let (mut turns, unqueued) = (Vec::new(), self.unqueued + REPAIR_DELAY);
         for (name, batch) in &self.batches {
             let weight = self.weight(name);
             for hand in batch.hands.iter().filter(|it| !it.is_fetched) {
-                let Some(shard) = self.shards.get_mut(&hand.shard) else { continue };
-                shard.owe(weight, batch.is_repair());
-                shard.has_queue |= !batch.is_repair() && now > hand.since + self.unqueued;
+                self.shards.entry(hand.shard).and_modify(|it| it.owed += weight);
+                self.repaired_at = if batch.is_repair() { now } else { self.repaired_at };
             }
             turns.push((batch.turn, *name));
         }
@@ -295,8 +299,10 @@ impl Dealer {
             } else if has_room {
                 let may_be_held =
                     matches!(turn, Turn::Ordered(it) if self.surveys.uncounted.contains(&it));
-                has_room =
-                    !may_be_held && self.deal(now, name, |it, is_repair| it.has_room(is_repair));
+                let is_repair = matches!(turn, Turn::Repair(_));
+                let takes_it =
+                    |it: &Shard| it.has_room() && (!is_repair || it.is_done_within(unqueued));
+                has_room = !may_be_held && self.deal(now, name, takes_it);
                 self.credit = CREDIT.1.min(self.credit + if has_room { CREDIT.0 } else { 0.0 });
             }
             self.tell(name);
@@ -308,7 +314,7 @@ impl Dealer {
         &mut self,
         now: Duration,
         name: BatchName,
-        good_enough: impl Fn(&Shard, bool) -> bool,
+        good_enough: impl Fn(&Shard) -> bool,
     ) -> bool {
         let weight = self.weight(&name);
         let Some(batch) = self.batches.get_mut(&name) else { return false };
@@ -317,11 +323,10 @@ impl Dealer {
                 && batch.hands.iter().all(|it| it.shard != id)
         };
         let quickest = quickest(&self.shards, now, weight, eligible);
-        let Some(id) = quickest.filter(|id| good_enough(&self.shards[id], batch.is_repair()))
-        else {
+        let Some(id) = quickest.filter(|id| good_enough(&self.shards[id])) else {
             return false;
         };
-        self.shards.entry(id).and_modify(|it| it.owe(weight, batch.is_repair()));
+        self.shards.entry(id).and_modify(|it| it.owed += weight);
         self.deals.extend(batch.hand_to(now, id).map(|it| (it, batch.dropping(name))));
         true
     }
@@ -330,7 +335,7 @@ impl Dealer {
     fn deal_again_if_late(&mut self, now: Duration, name: BatchName, is_first: bool) {
         let batch = &self.batches[&name];
         let is_stranded = batch.hands.iter().all(|it| !self.shards[&it.shard].is_sound(now));
-        if is_stranded && self.deal(now, name, |it, _| it.is_sound(now)) {
+        if is_stranded && self.deal(now, name, |it| it.is_sound(now)) {
             return;
         }
         let batch = &self.batches[&name];
@@ -343,7 +348,7 @@ impl Dealer {
             return;
         }
         self.credit = (self.credit - 1.0).max(0.0);
-        let is_dealt = self.deal(now, name, |it, _| it.is_sound(now));
+        let is_dealt = self.deal(now, name, |it| it.is_sound(now));
         let Some(batch) = self.batches.get_mut(&name) else { return };
         batch.repeats += 1;
         // With no other shard to turn to, those that have it are told again. They may have had no room.

@@ -189,9 +189,10 @@ impl Mirror {
         (*self.delays.values().max().unwrap(), self.downloaded / bytes)
     }
 
-    fn holds_all(&self) -> bool {
+    fn holds_all_before(&self, end: Slot) -> bool {
         let up = self.shards.iter().filter(|it| !it.is_down);
-        BTreeSet::from_iter(up.flat_map(|it| it.held.keys())).len() == self.log.len()
+        BTreeSet::from_iter(up.flat_map(|it| it.held.range(..end)).map(|it| it.0)).len() as u64
+            == end.0
     }
 }
 
@@ -229,7 +230,10 @@ fn no_fault_of_a_shard_delays_a_slot_by_a_second_and_all_that_it_held_is_fetched
         fault(&mut mirror.shards[1]);
         mirror.run(20, 140.0);
         let (longest, _) = mirror.settle(5);
-        assert!(longest < Duration::from_secs(1) && mirror.holds_all(), "{seed}: {longest:?}");
+        assert!(
+            longest < Duration::from_secs(1) && mirror.holds_all_before(mirror.retrieved),
+            "{seed}: {longest:?}"
+        );
     }
 }
 
@@ -248,4 +252,16 @@ fn shards_that_are_all_too_slow_are_not_given_the_same_batches_twice() {
     mirror.run(10, 160.0);
     let (_, downloads) = mirror.settle(15);
     assert!(downloads < 1.1, "{downloads}");
+}
+
+#[test]
+fn a_long_repair_on_links_that_are_nearly_full_hardly_delays_new_batches() {
+    let mut mirror = Mirror::new(0, 4, 55.0);
+    mirror.run(30, 140.0);
+    mirror.shards[1].is_down = true;
+    mirror.run(5, 140.0);
+    let first = Slot(mirror.log.len() as u64);
+    mirror.run(120, 140.0);
+    let longest = *mirror.delays.range(first..).map(|it| it.1).max().unwrap();
+    assert!(longest < Duration::from_millis(300) && mirror.holds_all_before(first), "{longest:?}");
 }

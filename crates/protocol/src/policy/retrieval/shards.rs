@@ -20,10 +20,8 @@ pub(super) struct Shard {
     pub heard_at: Duration,
     /// Whether what it held has been given up.
     pub is_gone: bool,
-    /// The bytes that it has yet to fetch, and how many of them are repairs.
-    pub owed: (usize, usize),
-    /// Whether a new batch has waited for it longer than batches take while no link is full.
-    pub has_queue: bool,
+    /// The bytes that it has yet to fetch.
+    pub owed: usize,
     /// The bytes that it has lately fetched, and the seconds that it took for them.
     pub fetched: f64,
     took: f64,
@@ -50,23 +48,22 @@ impl Shard {
     /// So much time has passed with what it owes.
     pub fn age(&mut self, time: Duration) {
         let kept = (-time.as_secs_f64() / MEMORY.0).exp();
-        let busy = if self.owed.0 > 0 { (1.0 - kept) * MEMORY.0 } else { 0.0 };
+        let busy = if self.owed > 0 { (1.0 - kept) * MEMORY.0 } else { 0.0 };
         (self.fetched, self.took) = (self.fetched * kept, self.took * kept + busy);
-    }
-
-    pub fn owe(&mut self, bytes: usize, is_repair: bool) {
-        self.owed.0 += bytes;
-        self.owed.1 += if is_repair { bytes } else { 0 };
     }
 
     fn rate(&self) -> f64 {
         (self.fetched + MEMORY.1 * FIRST_RATE) / (self.took + MEMORY.1)
     }
 
-    pub fn has_room(&self, is_repair: bool) -> bool {
-        let most = (self.rate() * AHEAD.0).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1);
-        let may_repair = !self.has_queue && self.owed.1 as f64 <= self.rate() * AHEAD.1;
-        (self.owed.0 as f64) < most && (may_repair || !is_repair)
+    /// Whether it may be dealt more.
+    pub fn has_room(&self) -> bool {
+        (self.owed as f64) < (self.rate() * AHEAD).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1)
+    }
+
+    /// Whether it would finish all that it owes within `time`.
+    pub fn is_done_within(&self, time: Duration) -> bool {
+        self.owed as f64 <= (self.rate() * time.as_secs_f64()).max(REPAIR_BYTES)
     }
 }
 
@@ -81,7 +78,7 @@ pub(super) fn quickest(
     eligible: impl Fn(NodeId, &Shard) -> bool,
 ) -> Option<NodeId> {
     let candidates = shards.iter().filter(|(id, it)| it.is_heard(now) && eligible(**id, it));
-    let rank = |it: &Shard| (!it.is_sound(now), (it.owed.0 + bytes) as f64 / it.rate());
+    let rank = |it: &Shard| (!it.is_sound(now), (it.owed + bytes) as f64 / it.rate());
     let ranked = candidates.map(|(id, it)| (rank(it), *id));
     ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, id)| id)
 }
