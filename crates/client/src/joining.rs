@@ -8,6 +8,7 @@
 //! the joined page is verified as if its coordinator had sent all of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::replace;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,12 +28,16 @@ use crate::connection::Connection;
 use crate::meter::Arrived;
 use crate::validators::Validators;
 
-/// Proofs that take this much longer than usual are asked for elsewhere too, and again after twice that.
+/// Proofs are asked for elsewhere too once those who owe them have sent next to nothing for this
+/// long beyond a round trip. While bytes arrive, the reader's own link may be what is slow, and a
+/// second copy would only make that worse.
 const LATE: Duration = Duration::from_millis(300);
+/// Pings, attestations and empty answers come to less than this in that time.
+const AUDIBLE_BYTES: u64 = 2048;
 /// A shard that has failed or was late is not asked for this long.
 const REST: Duration = Duration::from_secs(3);
-/// How many pages are joined at once, and about how many bytes those may have.
-const WINDOW: (usize, usize) = (16, 8 << 20);
+/// The most pages that are joined at once, and about how many bytes those may have.
+const WINDOW: (usize, usize) = (16, 4 << 20);
 /// With more runs of late slots than this, one read takes them all with what lies between.
 const MOST_RUNS: usize = 8;
 
@@ -47,8 +52,18 @@ pub(crate) struct Joiner {
     shards: Vec<(Connection, Mutex<Instant>)>,
     /// What comes from the shards counts as the coordinator's, by which a read compares its sources.
     arrived: Arrived,
-    /// How long the shards usually take to answer, and the size of the last page.
-    usual: Mutex<(Duration, usize)>,
+    recent: Mutex<Recent>,
+}
+
+/// What the last pages have shown.
+struct Recent {
+    /// How long the quickest shard usually takes to answer.
+    round_trip: Duration,
+    /// The size of the last page.
+    bytes: usize,
+    /// How many pages to join at once. More than fill the link would only delay the first of them,
+    /// and be wasted if the read turns to another source.
+    pages: usize,
 }
 
 impl Joiner {
@@ -66,7 +81,7 @@ impl Joiner {
             topic,
             shards,
             arrived,
-            usual: Mutex::new((LATE, WINDOW.1)),
+            recent: Mutex::new(Recent { round_trip: LATE, bytes: WINDOW.1, pages: 4 }),
         })
     }
 
@@ -80,7 +95,7 @@ impl Joiner {
         let work_ahead = tokio::spawn(async move {
             while let Some(mut page) = pages.next().await {
                 let count = page.as_mut().map_or(0, |it| slots(it).count() as u64);
-                let bytes = self.usual.lock().1.min(WINDOW.1) as u32;
+                let bytes = self.room_for_a_page();
                 let (room, joiner) = (room.clone().acquire_many_owned(bytes).await, self.clone());
                 let join = tokio::spawn(async move { joiner.join(from, page?).await });
                 _ = begun.send((AbortOnDropHandle::new(join), room)).await;
@@ -104,18 +119,21 @@ impl Joiner {
             return Ok(page);
         }
         let rested = (0..self.shards.len()).filter(|it| *self.shards[*it].1.lock() <= began);
-        let mut silent = BTreeSet::from_iter(rested);
+        let mut awaited = BTreeSet::from_iter(rested);
         let ask =
             |shard: &usize| sent_by(Some(*shard), self.clone().ask_shard(*shard, wanted.clone()));
-        let (mut coming, mut took) = (SelectAll::from_iter(silent.iter().map(ask)), None);
-        let (mut wait, mut mirrors) = (self.usual.lock().0 + LATE, None);
-        let mut late_at = began + wait;
+        let (mut coming, mut took) = (SelectAll::from_iter(awaited.iter().map(ask)), None);
+        let (mut wait, mut mirrors) = (self.recent.lock().round_trip + LATE, None);
+        let (mut late_at, mut asked) = (began + wait, Vec::new());
+        let received = |connection: &Connection| connection.traffic().received_bytes;
+        let mut heard = Vec::from_iter(self.shards.iter().map(|it| received(&it.0)));
         while !missing.is_empty() {
             let proofs = timeout_at(late_at, coming.next()).await;
             if let Ok(Some((shard, proofs))) = proofs {
-                if let Some(shard) = shard {
-                    silent.remove(&shard);
-                    took = Some(began.elapsed());
+                match shard {
+                    Some(shard) if proofs.is_empty() => _ = awaited.remove(&shard),
+                    Some(_) => _ = took.get_or_insert(began.elapsed()),
+                    None => {}
                 }
                 for (slot, proof) in proofs {
                     if missing.get(&slot).is_some_and(|it| self.leads_to(&proof, &it.awaited))
@@ -126,12 +144,28 @@ impl Joiner {
                 }
                 continue;
             }
+            let shards = awaited.iter().map(|it| {
+                let total = received(&self.shards[*it].0);
+                total - replace(&mut heard[*it], total)
+            });
+            let from_mirrors = asked.iter_mut().map(|(connection, before)| {
+                let total = received(connection);
+                total - replace(before, total)
+            });
+            if shards.chain(from_mirrors).sum::<u64>() > AUDIBLE_BYTES && !coming.is_empty() {
+                late_at = Instant::now() + LATE;
+                continue;
+            }
             let has_none = missing.len() == wanted.len() && coming.is_empty();
             match mirrors.get_or_insert_with(|| self.mirrors(has_none).into_iter()).next() {
                 Some(mirror) => {
+                    // The pages that wait for these must not be ahead of them on one connection.
+                    let connection = self.validators.beside_pages().connection(mirror);
+                    asked.push((connection.clone(), received(&connection)));
                     let runs = runs(&wanted, |slot| missing.contains_key(slot));
                     coming.extend(
-                        runs.into_iter().map(|run| sent_by(None, self.ask_mirror(mirror, run))),
+                        runs.into_iter()
+                            .map(|run| sent_by(None, self.ask_mirror(&connection, run))),
                     );
                 }
                 None if coming.is_empty() => {
@@ -144,12 +178,26 @@ impl Joiner {
             late_at = Instant::now() + wait;
         }
         // Later pages wait neither for a shard that has made this one late, nor the longer for it.
-        for shard in silent.into_iter().filter(|_| mirrors.is_some()) {
+        for shard in awaited.into_iter().filter(|_| mirrors.is_some()) {
             *self.shards[shard].1.lock() = Instant::now() + REST;
         }
-        let mut usual = self.usual.lock();
-        *usual = ((7 * usual.0 + took.unwrap_or(usual.0)) / 8, page.encoded_len());
+        let Recent { round_trip, bytes, pages } = &mut *self.recent.lock();
+        let is_queued = mirrors.is_none() && began.elapsed() > *round_trip + LATE;
+        *pages = if is_queued { *pages - 1 } else { *pages + 1 }.clamp(2, WINDOW.0);
+        // An answer that has waited in a queue says little of the distance.
+        *round_trip = match took {
+            Some(took) if took < *round_trip => (*round_trip + took) / 2,
+            Some(took) => (63 * *round_trip + took) / 64,
+            None => *round_trip,
+        };
+        *bytes = page.encoded_len();
         Ok(page)
+    }
+
+    /// What the next page takes of the window's bytes.
+    fn room_for_a_page(&self) -> u32 {
+        let Recent { bytes, pages, .. } = *self.recent.lock();
+        bytes.clamp(WINDOW.1 / pages, WINDOW.1) as u32
     }
 
     fn leads_to(&self, proof: &api::TopicProof, root: &Option<Bytes>) -> bool {
@@ -168,6 +216,7 @@ impl Joiner {
         mirrors
     }
 
+    /// Its last item has no proofs.
     fn ask_shard(self: Arc<Self>, shard: usize, slots: Vec<u64>) -> Proofs {
         let step = |(joiner, mut slots): (Arc<Self>, Vec<u64>), shard: usize| async move {
             let (connection, rests_until) = &joiner.shards[shard];
@@ -183,20 +232,20 @@ impl Joiner {
             slots.retain(|it| goes_on && !proofs.contains_key(it));
             Some((Vec::from_iter(proofs), (joiner, slots)))
         };
-        stream::unfold((self, slots), move |state| step(state, shard)).boxed()
+        stream::unfold((self, slots), move |state| step(state, shard))
+            .chain(stream::iter([Vec::new()]))
+            .boxed()
     }
 
     fn ask_mirror(
         &self,
-        mirror: NodeId,
+        mirror: &Connection,
         Range { start: mut next, end: until }: Range<u64>,
     ) -> Proofs {
         let (topic, proofs, attested) = (Some(self.topic.clone()), true, true);
         let request =
             ReadRequest { from: next, until, topic, proofs, attested, ..ReadRequest::default() };
-        // The pages that wait for these must not be ahead of them on one connection.
-        let mut stub =
-            self.validators.beside_pages().connection(mirror).stub(self.arrived.clone(), None);
+        let mut stub = mirror.stub(self.arrived.clone(), None);
         let answer = stream::once(async move { stub.read(request).await.ok() });
         let pages = answer.flat_map(|it| stream::iter(it).flat_map(tonic::Response::into_inner));
         let proofs = pages.enumerate().scan((), move |(), (count, page)| {

@@ -18,6 +18,8 @@ use crate::scenario::{Node, Scenario};
 
 /// Once the nodes have caught up, a follower of an honest node may go on for this long.
 const GRACE: Duration = Duration::from_secs(240);
+/// The same where a reader of the whole log begins only after the load, and so may never finish.
+const GRACE_WITH_SHARDS: Duration = Duration::from_secs(45);
 /// It stops sooner if it gets nothing for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -105,7 +107,8 @@ impl Scene {
         let end = end.wait_for(Option::is_some).await.ok().and_then(|end| *end);
         if let Some(end) = end.filter(|_| self.stage.scenario.must_catch_up(node)) {
             // If it does not get there, the report says how much was covered.
-            let latest = Instant::now() + GRACE;
+            let has_shards = self.stage.scenario.membership.shards > 0;
+            let latest = Instant::now() + if has_shards { GRACE_WITH_SHARDS } else { GRACE };
             while *reached.borrow_and_update() < end
                 && Instant::now() < latest
                 && let Ok(Ok(())) = timeout(STALL_TIMEOUT, reached.changed()).await
