@@ -40,8 +40,9 @@ These are runs of `scenarios/mirrors/shards-32.toml` with `--links kernel`, on a
 | --- | --- | --- |
 | first | 3,519 and 2,527 | 659 and 715 |
 | with repairs that yield, and sealed payments | 6,367, 2,271 and 11,519 | 867, 1,895 and 683 |
+| with the mends for a payee's full link | 6,431, 1,879 and 5,471 | 903, 687 and 671 |
 
-Every payment was saved and reached the payee in all of them. In calm windows the payee's p99 was 0.9 to 1.5 s, and it was at most 1.6 s in the five seconds after the kill.
+**So the scenario passes one run in three.** Every payment was saved and reached the payee in all of them. In calm windows the payee's p99 was 0.9 to 1.5 s, and it was at most 1.6 s in the five seconds after the kill.
 With the second build, `swinging-shards-32.toml` passed its one run: 1,903 ms at 300 Mbps, on a machine that was over 90% busy.
 
 **Repairs were the first miss.** The waits began at 25 to 40 s, and not with the kill at 20 s. That is when a dead shard's slots are fetched again. A shard could owe repairs for 0.2 s of its rate, which I took for harmless.
@@ -64,6 +65,11 @@ A follower cannot tell a hung mirror from an idle log, but its signers' attestat
 - A page counted as late by the clock. On a full link all pages are late, so each was also fetched from up to three coordinators, which kept the link full. Now a page is late only once those who owe it have fallen silent.
 - That alone left a payee on a small local cluster at 1.5 times its payments, with almost nothing coming through coordinators. Up to 16 pages shared the link, so the first came late, a second source looked quicker, and all that had been fetched ahead was thrown away.
   This cause is inferred from the rules. The number of pages now falls while they queue.
+
+**The miss that remains is a mirror's lag.** The last three runs also recorded that. In both that failed, one of the two mirrors that are not paused fell 3 s behind while a shard was throttled, and was still 4 to 5 s behind 10 s after that had ended.
+The payee noticed only when the third mirror was paused. In the run that passed, the lag stayed under 0.8 s. So the waits at 60 to 70 s in the earlier runs probably had this cause too, and not the two that I gave them above.
+Three shards of 60 Mbps have little room for a log of 140 Mbps with its packets' headers, and second deals may take up to a quarter more. Why the mirror catches up so slowly afterwards is not traced.
+The payee received 1.45 to 1.6 times its payments in calm windows, and up to 2.15 times in others.
 
 **One fault was found by reading.** A page that was late counted towards the usual time. So a shard that only the payee could not reach made every wait longer than the last. Now only shards' own answers count, and a late shard rests for 3 s.
 
