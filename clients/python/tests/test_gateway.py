@@ -217,3 +217,22 @@ def test_every_reader_names_the_account_and_keeps_to_exact_bounds(local):
     client.verify_statement(path, stated.append)
     assert stated == [*client.entries(since=paid.time, until=later)] == [paid]
     assert not [*gateway.read(since=later, current=True)]
+
+
+def test_a_gateway_gives_and_verifies_receipts_and_statements(local):
+    local.start_gateway()
+    gateway = Gateway(local.gateway)
+    paid = gateway.pay("invoice-1", b"pay bob 10", topics=["bob"])
+    receipt = gateway.receipt(paid.slot, paid.index)
+    assert verify_payment(local.cluster, receipt).data == b"pay bob 10"
+    [verdict] = gateway.verify(receipt)
+    assert (verdict["valid"], verdict["key"]) == (True, "invoice-1")
+    with pytest.raises(Refused) as refusal:
+        gateway.verify({**receipt, "index": 1})
+    assert refusal.value.status == 422
+
+    statement = gateway.statement("bob", paid.time, paid.time + timedelta(milliseconds=1))
+    payment, verdict = gateway.verify(statement)
+    assert (payment["key"], verdict["payments"]) == ("invoice-1", 1)
+    assert [it.key for it in gateway.read("oldest", payer="payer-0", current=True)] == ["invoice-1"]
+    assert [*gateway.read(payer="payer-1", current=True), *gateway.read("latest")] == []

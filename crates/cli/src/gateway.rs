@@ -155,7 +155,8 @@ pub async fn run(args: Args) -> Result<()> {
         needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
         forgets_earlier_keys: args.forget_earlier_keys,
     });
-    let gateway = Gateway::open(client, Config { listen, paying }).await?;
+    let signers = args.mirrors.options(&client.cluster())?.signers;
+    let gateway = Gateway::open(client, Config { listen, paying, signers }).await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),

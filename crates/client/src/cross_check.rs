@@ -50,7 +50,7 @@ impl CrossCheck {
     /// last of `reader`, and has the `slots` that no earlier page had.
     pub async fn confirm(
         &mut self,
-        reader: &Reader,
+        reader: &mut Reader,
         slots: Range<Slot>,
         page: &Page,
     ) -> Result<(), Error> {

@@ -156,7 +156,7 @@ impl Reader {
     }
 
     /// Whether every signer that is not proven faulty attests to the last page within `patience`.
-    pub(crate) async fn hear_all(&self, patience: Duration) -> Result<bool, Error> {
+    pub(crate) async fn hear_all(&mut self, patience: Duration) -> Result<bool, Error> {
         let Some(vetting) = &self.vetting else { return Ok(false) };
         vetting.hear_all(patience).await
     }

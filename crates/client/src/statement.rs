@@ -92,7 +92,7 @@ impl StatementWriter {
             let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
             let slots = std::mem::replace(&mut self.next, page.next)..page.next;
             if let Some(StatementLine::Attested { .. }) = page.evidence.as_deref() {
-                self.cross_check.confirm(&self.reader, slots, &page).await?;
+                self.cross_check.confirm(&mut self.reader, slots, &page).await?;
             }
             let cluster = self.validators.epochs.members().cluster.clone();
             for handover in cluster.handovers().iter().skip(self.handovers) {
@@ -104,6 +104,12 @@ impl StatementWriter {
             }
         }
         Ok(self.unsent.pop_front())
+    }
+
+    /// Closes its requests, whose untaken pages count against this client at their sources. It goes
+    /// on with the next line.
+    pub fn pause(&mut self) {
+        self.reader.interrupt();
     }
 
     /// How many payments of the period it has so far.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidelog_chain::Retention;
 use tidelog_client::Client;
-use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Verifier};
+use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Signers, Verifier};
 use tidelog_daemon::DiskWatch;
 use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
@@ -24,6 +24,7 @@ use crate::forks::ForkWatch;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::port::{self, Listen, Listener, Shared};
+use crate::proofs::Proofs;
 use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
@@ -41,6 +42,8 @@ pub struct Config {
     pub listen: Listen,
     /// Without this the gateway only reads.
     pub paying: Option<Paying>,
+    /// Those that the client relies on, unless they are the listed mirrors. Statements are judged by them.
+    pub signers: Option<Signers>,
 }
 
 /// How a gateway pays.
@@ -73,7 +76,7 @@ impl Gateway {
     /// Opens the socket, and the folder, which blocks for a moment. It needs no validator for that, unless
     /// its key is newer than all the charters that `client` knows.
     pub async fn open(client: Client, config: Config) -> Result<Self, Error> {
-        let Config { listen, paying } = config;
+        let Config { listen, paying, signers } = config;
         let access = listen.load()?;
         // Before the socket, which a gateway that was just killed may hold for as long.
         let means = match &paying {
@@ -91,7 +94,8 @@ impl Gateway {
         });
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
-        Ok(Self { listener, shared: Shared::new(payments, client.clone(), metrics), forks, client })
+        let shared = Shared::new(payments, Proofs::new(&client, signers), client.clone(), metrics);
+        Ok(Self { listener, shared, forks, client })
     }
 
     /// Where it listens.

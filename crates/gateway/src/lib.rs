@@ -26,6 +26,7 @@ mod key_header;
 mod metrics;
 mod payments;
 mod port;
+mod proofs;
 mod queue;
 mod readers;
 mod reads;

@@ -5,6 +5,7 @@
 //! reader has looked back for earlier copies.
 
 use std::collections::VecDeque;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
 use tidelog_core::{Envelope, Position, Sealed, Slot, Timestamp};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 use crate::Refusal;
 use crate::forks::ReadWatch;
@@ -44,6 +45,39 @@ const _: () = assert!(
 const PREFIX_AGE: Duration = Duration::from_secs(1);
 /// A read from here has one empty page, which names the validator's prefix.
 const BEYOND_THE_LOG: Position = Position { slot: Slot(1 << 53), index: 0 };
+
+/// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
+/// gateway's room for answers at a node, which all applications share.
+pub const PAUSE_AFTER: Duration = Duration::from_millis(250);
+
+/// Where a read begins.
+#[derive(Clone, Copy)]
+pub enum Start {
+    At(Slot),
+    /// With the first slot that the log holds.
+    Oldest,
+    /// After all that was saved before the request.
+    Latest,
+}
+
+impl FromStr for Start {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "oldest" => Ok(Self::Oldest),
+            "latest" => Ok(Self::Latest),
+            _ => text.parse().map(Slot).map(Self::At).or(Err("give a slot, `oldest` or `latest`")),
+        }
+    }
+}
+
+/// Which entries an application asks for.
+pub struct Wanted {
+    pub select: Select,
+    /// Only what this payer has signed.
+    pub payer: Option<String>,
+}
 
 /// Consecutive entries.
 pub struct Page {
@@ -83,6 +117,7 @@ pub struct Cursor {
     has_gap: bool,
     checked_request: Option<u64>,
     topic: Option<Bytes>,
+    payer: Option<String>,
     unsigned: bool,
     period: [Option<Timestamp>; 2],
     /// The first position that no page has had.
@@ -105,14 +140,25 @@ impl Reads {
         Ok(reader.next().await.unwrap_or(Err(tidelog_client::Error::Stopped))?.retrieved)
     }
 
+    /// The slot that `start` stands for. The latest is proven, since a node that named one too high
+    /// could hide payments.
+    pub async fn slot_of(&self, start: Start) -> Result<Slot, Refusal> {
+        match start {
+            Start::At(slot) => Ok(slot),
+            Start::Oldest => Ok(Slot(0)),
+            Start::Latest => Ok(self.client.fresh_head().await?),
+        }
+    }
+
     /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
     /// application may end its read there. The cursor stays kept meanwhile, since it may be crowded.
     ///
     /// A validator that has not caught up refuses that, and yet serves its slots. So then the cursor is dropped.
     /// It is also dropped unless its period is proven to be open still, since a prefix may end before a period does.
-    pub async fn update_prefix(&self, select: &Select, limit: u64) {
+    pub async fn update_prefix(&self, wanted: &Wanted, limit: u64) {
+        let select = &wanted.select;
         let is_meant = |cursor: &Cursor| {
-            cursor.is_at(select) && cursor.overflows(limit) && !cursor.ahead.is_period_over
+            cursor.is_at(wanted) && cursor.overflows(limit) && !cursor.ahead.is_period_over
         };
         if let Some(until) = select.until
             && self.kept.lock().iter().any(|(it, _)| is_meant(it))
@@ -134,17 +180,19 @@ impl Reads {
     }
 
     /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Self::open) one.
-    pub fn resume(&self, select: Select, limit: u64) -> Result<Cursor, Refusal> {
+    pub fn resume(&self, wanted: Wanted, limit: u64) -> Result<Cursor, Refusal> {
+        let Select { follow, current, .. } = wanted.select;
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |(cursor, _): &(Cursor, usize)| {
-            cursor.is_at(&select) && !(select.current && cursor.overflows(limit))
+            cursor.is_at(&wanted) && !(current && cursor.overflows(limit))
         };
         let mut kept = self.kept.lock();
         let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
         else {
-            return self.open(&self.client, select, 0);
+            return self.open(&self.client, wanted, 0);
         };
-        cursor.reader.resume(select.follow, select.current);
+        cursor.reader.resume(follow, current);
+        cursor.follows = follow;
         (cursor.ahead.current, cursor.has_ended) = (false, false);
         Ok(cursor)
     }
@@ -164,8 +212,18 @@ impl Reads {
         kept.push_front((cursor, bytes));
     }
 
-    /// A cursor that reads through `client`, from `index` in the first slot of `select`.
-    pub fn open(&self, client: &Client, select: Select, index: u32) -> Result<Cursor, Refusal> {
+    /// A cursor that reads through `client`, from `index` in the first slot that is `wanted`.
+    pub fn open(&self, client: &Client, wanted: Wanted, index: u32) -> Result<Cursor, Refusal> {
+        let Wanted { select, payer } = wanted;
+        // A mistyped name would otherwise seem to have paid nothing.
+        if payer
+            .as_ref()
+            .is_some_and(|name| client.cluster().payers().iter().all(|it| it.name != *name))
+        {
+            return Err(Refusal::Invalid(
+                "`payer` must name a payer that a charter has listed".into(),
+            ));
+        }
         let Select { from, since, until, ref topic, unsigned, .. } = select;
         let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
@@ -184,6 +242,7 @@ impl Reads {
             has_gap: false,
             checked_request: None,
             topic,
+            payer,
             unsigned,
             period: [since, until],
             from,
@@ -196,9 +255,10 @@ impl Reads {
 }
 
 impl Cursor {
-    fn is_at(&self, select: &Select) -> bool {
-        (self.from.slot, &self.topic, self.unsigned, self.period)
-            == (select.from, &select.topic, select.unsigned, [select.since, select.until])
+    fn is_at(&self, Wanted { select, payer }: &Wanted) -> bool {
+        self.payer == *payer
+            && (self.from.slot, &self.topic, self.unsigned, self.period)
+                == (select.from, &select.topic, select.unsigned, [select.since, select.until])
     }
 
     /// Reads on, and returns false at the end. If this fails or is cancelled, the cursor can still give a page of
@@ -215,9 +275,31 @@ impl Cursor {
         self.forks.admit(&more, self.follows, &mut self.checked_request).await?;
         (self.has_gap, ahead.is_period_over) = (false, self.reader.is_period_over());
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
-        ahead.entries.extend(more.into_all().into_iter().filter(|it| it.position >= self.from));
+        let is_wanted = |it: &Entry| {
+            it.position >= self.from
+                && self.payer.as_ref().is_none_or(|name| it.payer() == Some(name))
+        };
+        ahead.entries.extend(more.into_all().into_iter().filter(is_wanted));
         self.told_at = Instant::now();
         Ok(true)
+    }
+
+    /// Follows the log until it has an entry, its period is over, or it is `deadline`. A page that
+    /// was current stays so.
+    pub async fn wait_for_entries(&mut self, deadline: Instant) -> Result<(), Refusal> {
+        if !self.ahead.entries.is_empty() || Instant::now() >= deadline {
+            return Ok(());
+        }
+        let proven = self.ahead.current.then_some(self.ahead.retrieved);
+        self.reader.resume(true, false);
+        self.follows = true;
+        while self.ahead.entries.is_empty()
+            && timeout_at(deadline, self.advance()).await.unwrap_or(Ok(false))?
+        {}
+        if let Some(proven) = proven {
+            (self.ahead.current, self.ahead.retrieved) = (true, proven);
+        }
+        Ok(())
     }
 
     /// Closes its stream, which would hold up the others of its connection. It keeps what it has read.

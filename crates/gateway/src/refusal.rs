@@ -45,6 +45,14 @@ pub enum Refusal {
     NoDeadlines,
     #[error("this gateway knows no payment with that key")]
     UnknownKey,
+    #[error("{0}; check the position, and if it is a new one, try again")]
+    NoReceipt(String),
+    #[error(
+        "a gateway verifies up to 16,000,000 bytes; use `tidelog verify`, or statements of shorter periods"
+    )]
+    ProofTooLarge,
+    #[error("{0}; do not rely on it")]
+    Unproven(String),
     #[error("there is no such path; docs/gateway.md lists them")]
     UnknownPath,
     #[error("this path does not take that method")]
@@ -189,11 +197,14 @@ impl Refusal {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
-            Self::TooLarge | Self::TooLargeToSeal => {
+            Self::TooLarge | Self::TooLargeToSeal | Self::ProofTooLarge => {
                 (StatusCode::PAYLOAD_TOO_LARGE, Code::InvalidArgument)
             }
             Self::Conflict => (StatusCode::UNPROCESSABLE_ENTITY, Code::AlreadyExists),
-            Self::UnknownKey | Self::UnknownPath => (StatusCode::NOT_FOUND, Code::NotFound),
+            Self::Unproven(_) => (StatusCode::UNPROCESSABLE_ENTITY, Code::FailedPrecondition),
+            Self::UnknownKey | Self::UnknownPath | Self::NoReceipt(_) => {
+                (StatusCode::NOT_FOUND, Code::NotFound)
+            }
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),

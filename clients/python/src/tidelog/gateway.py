@@ -1,5 +1,6 @@
 """Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
 
+import json
 import time
 from base64 import b64decode
 from collections.abc import Callable, Iterable, Iterator
@@ -25,6 +26,12 @@ CHANGED_BY_HTTP = (
 )
 # A slot that no log reaches.
 BEYOND_THE_LOG = 2**53 - 1
+# How long a follower's request waits for the next entry.
+WAIT_SECONDS = 5
+# The largest receipt or statement that a gateway verifies.
+MOST_PROOF_BYTES = 16_000_000
+
+Start = int | Literal["oldest", "latest"]
 
 
 def _in_header(key: str) -> bytes:
@@ -196,6 +203,33 @@ class Gateway:
         path = f"/v1/handovers?after={cluster.epoch}"
         return self._port.ask(path, lambda answer: cluster.follow(answer["tables"]))
 
+    def receipt(self, slot: int, index: int) -> Json:
+        """The receipt of any position. It has a disclosure if the gateway can open its payment."""
+        return self._port.ask(f"/v1/receipts/{slot:d}/{index:d}", dict)
+
+    def statement(self, topic: str, since: Time, until: Time) -> str:
+        """The text of a statement: all payments of `topic` with `since <= time < until`, and their proofs."""
+        period = {"since": in_rfc_3339(since), "until": in_rfc_3339(until)}
+        path = f"/v1/statements?{urlencode({'topic': _one_topic(topic), **period})}"
+        return self._port.ask(path, str, parse=bytearray.decode)
+
+    # `sealed` is off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
+    def verify(self, proof: Json | str, *, sealed: bool = False) -> list[Json]:
+        """What `tidelog verify --json` prints of a receipt, or of the text of a statement.
+
+        The last item is the verdict. A statement's payments come before it. A proof that does not hold
+        raises `Refused` with the status 422, and so does one that stays sealed, unless `sealed` is set.
+        """
+        text = (proof if isinstance(proof, str) else json.dumps(proof)).encode()
+        if len(text) > MOST_PROOF_BYTES:
+            raise Refused(413, f"a gateway verifies up to {MOST_PROOF_BYTES:,} bytes")
+        return self._port.ask(
+            "/v1/verify?sealed=true" if sealed else "/v1/verify",
+            lambda lines: [*map(json.loads, lines)],
+            text,
+            parse=bytearray.splitlines,
+        )
+
     # `unsigned` is off, and worth turning on, for the same reasons as in `Client.entries`.
     # `current` gains a read that cannot be stale. Off because it takes about as long as saving, and
     # a slow validator refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in
@@ -203,9 +237,10 @@ class Gateway:
     # the log. See journal/read-barriers.md.
     def read(
         self,
-        slot: int = 0,
+        slot: Start = 0,
         *,
         topic: str | None = None,
+        payer: str | None = None,
         since: Time | None = None,
         until: Time | None = None,
         current: bool = False,
@@ -213,6 +248,9 @@ class Gateway:
         on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
+
+        The slot "latest" is after all that was saved before the read began, and "oldest" is the first.
+        With `payer` it yields only what that payer has signed.
 
         A `current` read covers all that was saved before it began. An `unsigned` one also yields plain
         transactions, and the payments from before the cut-over. Any other is refused if it begins there.
@@ -222,20 +260,24 @@ class Gateway:
 
         A sealed payment that the gateway cannot open is not yielded, and goes to `on_unreadable`.
         """
-        end, period = BEYOND_THE_LOG, {"since": in_rfc_3339(since), "until": in_rfc_3339(until)}
+        terms = {"payer": payer, "since": in_rfc_3339(since), "until": in_rfc_3339(until)}
+        end = BEYOND_THE_LOG
+        if isinstance(slot, str):
+            entries, slot, _ = self._page(slot, topic, unsigned, current=False, **terms)
+            yield from _readable(entries, on_unreadable)
         if current:
             # This page only proves the end, so no request lasts as long as the whole read.
-            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
+            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **terms)
         reached, stuck_since = slot, time.monotonic()
         while slot < end:
-            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **period)
+            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **terms)
             yield from _readable(entries, on_unreadable)
             if not current:
                 # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
                 end = min(end, retrieved)
             elif until is not None and retrieved <= slot < end:
                 # The period may have ended just before the log's end was proven.
-                _, _, proven = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **period)
+                _, _, proven = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **terms)
                 end = min(end, proven)
             if slot > reached:
                 reached, stuck_since = slot, time.monotonic()
@@ -249,21 +291,21 @@ class Gateway:
 
     def follow(
         self,
-        slot: int = 0,
+        slot: Start = 0,
         *,
         topic: str | None = None,
+        payer: str | None = None,
         since: Time | None = None,
         unsigned: bool = False,
         on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
+        terms = {"payer": payer, "since": in_rfc_3339(since)}
         while True:
-            entries, slot, end = self._page(
-                slot, topic, unsigned, current=False, since=in_rfc_3339(since)
-            )
+            entries, slot, _ = self._page(slot, topic, unsigned, current=False, **terms)
             yield from _readable(entries, on_unreadable)
-            if slot >= end:
-                time.sleep(PAUSE_SECONDS)
+            # The first request does not wait, since its retry would look for the latest slot anew.
+            terms["wait"] = f"{min(WAIT_SECONDS, self._timeout / 2) * 1000:.0f}ms"
 
     def _refuse_if_paid_in_latin_1(self, key: str, data: bytes) -> None:
         """Earlier versions sent a key in Latin-1, and so paid "Ã©" under the key "é"."""
@@ -294,11 +336,11 @@ class Gateway:
         return unseal(bytes.fromhex(cluster), account, sealed, disclosure)
 
     def _page(
-        self, slot: int, topic: str | None, unsigned: bool, current: bool, **period: str | None
+        self, slot: Start, topic: str | None, unsigned: bool, current: bool, **terms: str | None
     ) -> tuple[list[Counted | Unreadable], int, int]:
         flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
         wanted = None if topic is None else _one_topic(topic)
-        query = {"from": slot, "topic": wanted, **period, **flags}
+        query = {"from": slot, "topic": wanted, **terms, **flags}
 
         def entry(it: Json) -> Counted:
             data, payment = b64decode(it["data"]), None

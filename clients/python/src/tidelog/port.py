@@ -86,6 +86,7 @@ class Port:
         headers: Mapping[str, str] | None = None,
         key: str | None = None,
         method: str | None = None,
+        parse: Callable[[bytearray], Any] = json.loads,
     ) -> T:
         """What `read` makes of the JSON at `path`, which must be about `key` if that is given.
 
@@ -113,7 +114,7 @@ class Port:
                     )
                 if answer.status == 200:
                     with untrusted():
-                        return read(json.loads(text))
+                        return read(parse(text))
                 refusal = _refusal(answer, text)
                 if not _may_pass(answer):
                     if method == "GET" or not may_have_arrived or refusal.status in VERDICTS:

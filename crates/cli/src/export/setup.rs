@@ -8,6 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_core::{Cluster, Envelope, Slot};
+use tidelog_verdict::lines::printable;
 use tokio::task::LocalSet;
 use tokio_postgres::Transaction;
 use tokio_postgres::error::SqlState;
@@ -18,7 +19,6 @@ use super::names::Names;
 use super::position::{Position, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
 use crate::access::DEFAULT_CLUSTER_FILE;
-use crate::read::printable;
 
 /// The columns that each table has gained since version 1, with the version that has added them.
 const ADDED_TO_ROWS: &[(i32, &str)] = &[

@@ -12,6 +12,7 @@ use bytes::{BufMut, BytesMut};
 use futures::SinkExt;
 use tidelog_client::{Entry, Landmark};
 use tidelog_core::{Digest, Slot};
+use tidelog_verdict::lines::printable;
 use tokio_postgres::types::{IsNull, ToSql, Type};
 use tokio_postgres::{Client, Transaction};
 
@@ -20,7 +21,6 @@ use super::names::Names;
 use super::parties::Parties;
 use super::position::{Position, VERSION, require_tables};
 use super::seal::{Catalogue, PASS_GUARDS};
-use crate::read::printable;
 
 const COLUMN_NAMES: &str =
     "slot, index, key, topics, expiry, data, payer, time, account, not_after, disclosure";

@@ -12,13 +12,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_client::check_key;
 use tidelog_core::{Cluster, Digest, Envelope, Meaning, Position, Receipt, Slot, Timestamp};
 use tidelog_gateway::api::{Outcome, Payment, Reason, State};
+use tidelog_verdict::lines::describe;
 use tokio::sync::Mutex;
 
 use super::earlier_keys::EarlierKeys;
 use super::gateway::{Address, Gateway, Submissions};
 use super::input::{Groups, Input};
 use super::output::Output;
-use crate::read::describe;
 use crate::state;
 
 /// The [`weight`] of the lines that may be unanswered. At one save a second, that is 60,000 of 250 bytes.

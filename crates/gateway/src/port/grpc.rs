@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -11,12 +10,13 @@ use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
-use futures::stream;
+use futures::{TryStreamExt, stream};
 use tidelog_client::Select;
-use tidelog_core::Slot;
+use tidelog_core::{Position, Receipt, Slot, Timestamp};
 use tidelog_listener::Charge;
 use tidelog_listener::grpc::{
-    SMALL_REQUEST_BYTES, encode, only_message, respond, respond_encoded, respond_with,
+    SMALL_REQUEST_BYTES, decode, encode, only_bytes, only_message, respond, respond_encoded,
+    respond_with,
 };
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -27,21 +27,19 @@ use tonic_health::pb::health_server::HealthServer;
 use super::health::Health;
 use super::intake::{self, without_position};
 use super::listener::{Permit, require};
-use super::room::{check_room, check_room_for_receipt};
+use super::room::{check_room, check_room_for_receipt, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
 use crate::driver::Sequence;
 use crate::payments::{Payments, Status};
-use crate::reads::{self, Cursor, Page};
+use crate::proofs::PROOF_BYTES;
+use crate::reads::{self, Cursor, PAUSE_AFTER, Page, Start, Wanted};
 use crate::rights::Right;
 
 /// The entries of one page. gRPC's libraries take messages of up to 4 MiB by default.
 const PAGE_BYTES: usize = tidelog_chain::GRPC_PAGE_BYTES;
-/// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
-/// gateway's room for answers at a node, which all applications share.
-const PAUSE_AFTER: Duration = Duration::from_millis(250);
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
     let schemas = || {
@@ -60,6 +58,9 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
         .route(&method("CancelTransaction"), post(cancel_transaction))
         .route(&method("GetHandovers"), post(get_handovers))
         .route(&method("Read"), post(read))
+        .route(&method("GetReceipt"), post(get_receipt))
+        .route(&method("GetStatement"), post(get_statement))
+        .route(&method("Verify"), post(verify))
         .route(&method("{*other}"), post(async || Failed(Refusal::Method)))
         .with_state(shared.clone());
     let limit = SMALL_REQUEST_BYTES;
@@ -129,7 +130,6 @@ fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<
         Status::Saved(receipt) => intake::saved(receipt.position(), false),
         Status::Cancelled(reason, _) => intake::cancelled(*reason),
     };
-    let json = |receipt| serde_json::to_string(receipt).expect("a receipt can be JSON");
     Ok(respond_with(api::Transaction {
         outcome: Some(outcome),
         receipt: status.receipt().map(json).unwrap_or_default(),
@@ -137,6 +137,54 @@ fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<
         not_after: status.not_after().unwrap_or_default(),
         readers: status.readers(&payments.readers),
     }))
+}
+
+fn json(receipt: &Receipt) -> String {
+    serde_json::to_string(receipt).expect("a receipt can be JSON")
+}
+
+async fn get_receipt(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    body: Body,
+) -> Result<Response, Failed> {
+    require(&permit, Right::Read)?;
+    let api::ReceiptRequest { slot, index } = only_message(permit.messages(body)).await?;
+    let _turn = permit.role().begin_proof().await?;
+    let receipt = shared.proofs.receipt(Position { slot: Slot(slot), index }).await?;
+    check_room_for_receipt(&permit, &receipt)?;
+    Ok(respond_with(api::Receipt { json: json(&receipt) }))
+}
+
+async fn get_statement(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    body: Body,
+) -> Result<Response, Failed> {
+    require(&permit, Right::Read)?;
+    let api::StatementRequest { topic, since, until } = only_message(permit.messages(body)).await?;
+    let period = time("since", &since)?..time("until", &until)?;
+    wait_for_room(&permit).await?;
+    let parts = shared.proofs.statement(topic, period, permit.role().begin_read()?).await?;
+    Ok(respond(parts.map_ok(|text| api::StatementPart { text })))
+}
+
+async fn verify(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    body: Body,
+) -> Result<Response, Failed> {
+    require(&permit, Right::Read)?;
+    let api::VerifyRequest { proof, sealed } =
+        decode(only_bytes(permit.messages(body), PROOF_BYTES).await?)?;
+    let turn = permit.role().begin_proof().await?;
+    wait_for_room(&permit).await?;
+    let verdict = shared.proofs.verify(proof, sealed, turn).await?;
+    Ok(respond_with(api::Verdict { json_lines: verdict.lines }))
+}
+
+fn time(name: &str, text: &str) -> Result<Timestamp, Refusal> {
+    text.parse().map_err(|why| Refusal::Invalid(format!("`{name}`: {why}")))
 }
 
 async fn get_handovers(
@@ -173,19 +221,25 @@ async fn read(
         unsigned,
         since,
         until,
+        payer,
+        start,
     } = only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
-    let time = |name: &str, text: String| {
-        let time = (!text.is_empty()).then(|| text.parse()).transpose();
-        time.map_err(|why| Refusal::Invalid(format!("`{name}`: {why}")))
-    };
+    let time = |name, text: String| (!text.is_empty()).then(|| time(name, &text)).transpose();
     let (since, until) = (time("since", since)?, time("until", until)?);
-    let select =
-        Select { from: Slot(from), since, until, topic, follow, current, unsigned, verify: true };
+    let start = match (api::Start::try_from(start), from, from_index) {
+        (Ok(api::Start::Unspecified), ..) => Start::At(Slot(from)),
+        (Ok(api::Start::Oldest), 0, 0) => Start::Oldest,
+        (Ok(api::Start::Latest), 0, 0) => Start::Latest,
+        _ => return Err(Refusal::Invalid("give either `from` or a known `start`".into()).into()),
+    };
+    let _place = permit.role().begin_read()?;
+    let from = shared.reads.slot_of(start).await?;
+    let select = Select { from, since, until, topic, follow, current, unsigned, verify: true };
+    let wanted = Wanted { select, payer: (!payer.is_empty()).then_some(payer) };
     // An application that stops reading then holds up no connection but this read's own.
-    let cursor = shared.reads.open(&shared.reads.client.separate(), select, from_index)?;
+    let cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
-    let _place = permit.role().reads.try_charge(1).ok_or(Refusal::Busy)?;
     let read = Read {
         cursor,
         remaining,

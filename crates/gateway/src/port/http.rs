@@ -4,7 +4,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
@@ -17,8 +17,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidelog_client::Select;
-use tidelog_core::{Disclosure, Position, Receipt, Slot, Timestamp};
-use tidelog_listener::problem_with;
+use tidelog_core::{Disclosure, MAX_TRANSACTION_BYTES, Position, Receipt, Slot, Timestamp};
+use tidelog_listener::{Charge, problem_with};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::listener::{Permit, require};
@@ -27,13 +27,17 @@ use super::shared::Shared;
 use crate::Refusal;
 use crate::key_header::idempotency_key;
 use crate::payments::{Payments, Reason, Status, Wait};
-use crate::reads::{self, Page};
+use crate::proofs::{PROOF_BYTES, Verdict};
+use crate::reads::{self, Page, Start, Wanted};
 use crate::rights::Right;
 
 /// How long a payment's request waits for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
+/// The most that a read may ask to wait for an entry.
+const LONGEST_WAIT: Duration = Duration::from_secs(60);
+const JSON_LINES: &str = "application/x-ndjson";
 const DEFAULT_LIMIT: u64 = 1000;
 /// The header in which an answer names its key, with all but the unreserved characters of RFC 3986 percent-encoded.
 const KEY_HEADER: &str = "tidelog-key";
@@ -41,11 +45,14 @@ const DEADLINE_HEADER: &str = "tidelog-not-after";
 const ENCODED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const OPENAPI: &str = include_str!("../../openapi.json");
 
-fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 8] {
+fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 11] {
     [
         ("/v1/transactions", post(submit).get(transaction_in_query).delete(transaction_in_query)),
         ("/v1/transactions/{*key}", get(transaction_in_path).delete(transaction_in_path)),
         ("/v1/log", get(read)),
+        ("/v1/receipts/{slot}/{index}", get(receipt)),
+        ("/v1/statements", get(statement)),
+        ("/v1/verify", post(verify)),
         ("/v1/handovers", get(handovers)),
         ("/livez", get(async || "alive\n")),
         ("/readyz", get(readyz)),
@@ -147,12 +154,7 @@ async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
-    if let Err(refusal) = require(&permit, Right::Pay) {
-        // A client that is still sending would see a broken connection, and not the refusal.
-        let _ = permit.messages(body).discard().await;
-        return Err(refusal);
-    }
-    let (data, room) = receive(body, &permit.role().bodies).await?;
+    let (data, room) = receive_if_allowed(&permit, Right::Pay, body, MAX_TRANSACTION_BYTES).await?;
     let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let query = Parameters::new(query, &["to", "topic"])?;
@@ -177,6 +179,20 @@ async fn submit(
         }
     };
     Ok(about(&key, timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout))))
+}
+
+async fn receive_if_allowed(
+    permit: &Permit,
+    right: Right,
+    body: Body,
+    limit: usize,
+) -> Result<(Vec<u8>, Charge), Refusal> {
+    if let Err(refusal) = require(permit, right) {
+        // A client that is still sending would see a broken connection, and not the refusal.
+        let _ = permit.messages(body).discard().await;
+        return Err(refusal);
+    }
+    receive(body, limit, &permit.role().bodies).await
 }
 
 /// The deadline of the payment that has these `headers`, if it has one.
@@ -254,15 +270,19 @@ async fn read(
     require(&permit, Right::Read)?;
     let query = Parameters::new(
         query,
-        &["from", "limit", "topic", "current", "since", "until", "unsigned"],
+        &["from", "limit", "topic", "current", "since", "until", "unsigned", "payer", "wait"],
     )?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
     // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
     let must_be_current = query.one("current")?.unwrap_or(false);
+    let wait = query.one::<humantime::Duration>("wait")?.map_or(Duration::ZERO, Into::into);
+    if wait > LONGEST_WAIT {
+        return Err(Refusal::Invalid(format!("parameter `wait`: give at most {LONGEST_WAIT:?}")));
+    }
+    let (start, wait_until) = (query.one("from")?.unwrap_or(Start::Oldest), Instant::now() + wait);
     let select = Select {
-        from: Slot(query.one("from")?.unwrap_or(0)),
         since: query.time("since")?,
         until: query.time("until")?,
         topic: query.one::<String>("topic")?.map(Into::into),
@@ -270,11 +290,13 @@ async fn read(
         unsigned: query.one("unsigned")?.unwrap_or(false),
         ..Select::default()
     };
+    let mut wanted = Wanted { select, payer: query.one("payer")? };
     wait_for_room(&permit).await?;
-    let _place = permit.role().reads.try_charge(1).ok_or(Refusal::Busy)?;
-    shared.reads.update_prefix(&select, limit).await;
+    let _place = permit.role().begin_read()?;
+    wanted.select.from = shared.reads.slot_of(start).await?;
+    shared.reads.update_prefix(&wanted, limit).await;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let cursor = shared.reads.resume(select, limit)?;
+    let cursor = shared.reads.resume(wanted, limit)?;
     let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
     let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
     while !cursor.overflows(limit) {
@@ -289,6 +311,7 @@ async fn read(
             break;
         }
     }
+    cursor.wait_for_entries(wait_until).await?;
     cursor.stop_reading();
     if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
     let Page { entries, unreadable, next, retrieved, current } = cursor.page(limit);
@@ -325,6 +348,59 @@ async fn read(
         retrieved,
         current,
     }))
+}
+
+async fn receipt(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    position: Result<Path<(u64, u32)>, PathRejection>,
+) -> Result<Json<Receipt>, Refusal> {
+    require(&permit, Right::Read)?;
+    let Path((slot, index)) = position.map_err(|error| Refusal::Invalid(error.body_text()))?;
+    let _turn = permit.role().begin_proof().await?;
+    let receipt = shared.proofs.receipt(Position { slot: Slot(slot), index }).await?;
+    check_room_for_receipt(&permit, &receipt).map(|()| Json(receipt))
+}
+
+async fn statement(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    RawQuery(query): RawQuery,
+) -> Result<impl IntoResponse, Refusal> {
+    require(&permit, Right::Read)?;
+    let query = Parameters::new(query, &["topic", "since", "until"])?;
+    let (Some(topic), Some(since), Some(until)) =
+        (query.one("topic")?, query.time("since")?, query.time("until")?)
+    else {
+        return Err(Refusal::Invalid("a statement needs `topic`, `since` and `until`".into()));
+    };
+    wait_for_room(&permit).await?;
+    let parts = shared.proofs.statement(topic, since..until, permit.role().begin_read()?).await?;
+    Ok(([(header::CONTENT_TYPE, JSON_LINES)], Body::from_stream(parts)))
+}
+
+async fn verify(
+    State(shared): State<Arc<Shared>>,
+    Extension(permit): Extension<Permit>,
+    RawQuery(query): RawQuery,
+    body: Body,
+) -> Result<impl IntoResponse, Refusal> {
+    // One that is only a little too large is read to its end, so that any sender sees the refusal.
+    if body.size_hint().lower() > 2 * PROOF_BYTES as u64 {
+        return Err(Refusal::ProofTooLarge);
+    }
+    let (proof, room) = receive_if_allowed(&permit, Right::Read, body, PROOF_BYTES).await?;
+    if proof.len() > PROOF_BYTES {
+        return Err(Refusal::ProofTooLarge);
+    }
+    // Off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
+    let may_stay_sealed = Parameters::new(query, &["sealed"])?.one("sealed")?.unwrap_or(false);
+    let turn = permit.role().begin_proof().await?;
+    wait_for_room(&permit).await?;
+    let Verdict { lines, is_of_statement } =
+        shared.proofs.verify(proof.into(), may_stay_sealed, (room, turn)).await?;
+    let media_type = if is_of_statement { JSON_LINES } else { "application/json" };
+    Ok(([(header::CONTENT_TYPE, media_type)], lines))
 }
 
 async fn handovers(

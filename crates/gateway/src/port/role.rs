@@ -3,8 +3,10 @@
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use tidelog_listener::{Budget, Role};
+use tidelog_listener::{Budget, Charge, Role};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::Refusal;
 use crate::payments::Payments;
 use crate::rights::Right;
 
@@ -14,13 +16,16 @@ const BODY_BYTES: usize = 32 << 20;
 const STREAMS: usize = 64;
 /// Its reads in progress.
 const READS: usize = 64;
+/// Those among them that fetch a receipt or verify a proof at once. The others wait.
+const PROOFS: usize = 4;
 
 /// Those of one application, with its own budgets, so that it can use up no other's.
 pub struct Rights {
     granted: Mutex<Vec<Right>>,
     pub bodies: Arc<Budget>,
     pub streams: Arc<Budget>,
-    pub reads: Arc<Budget>,
+    reads: Arc<Budget>,
+    proofs: Arc<Semaphore>,
     /// Made at its first payment, or question about one.
     pub payments: OnceLock<Payments>,
 }
@@ -28,11 +33,29 @@ pub struct Rights {
 impl Rights {
     pub fn new(rights: Vec<Right>) -> Self {
         let [bodies, streams, reads] = [BODY_BYTES, STREAMS, READS].map(Budget::new);
-        Self { granted: Mutex::new(rights), bodies, streams, reads, payments: OnceLock::new() }
+        let proofs = Arc::new(Semaphore::new(PROOFS));
+        Self {
+            granted: Mutex::new(rights),
+            bodies,
+            streams,
+            reads,
+            proofs,
+            payments: OnceLock::new(),
+        }
     }
 
     pub fn all() -> Self {
         Self::new(vec![Right::Pay, Right::Read, Right::Monitor])
+    }
+
+    /// A place among its reads.
+    pub fn begin_read(&self) -> Result<Charge, Refusal> {
+        self.reads.try_charge(1).ok_or(Refusal::Busy)
+    }
+
+    /// The same, and a turn among its own receipts and verdicts.
+    pub async fn begin_proof(&self) -> Result<(Charge, OwnedSemaphorePermit), Refusal> {
+        Ok((self.begin_read()?, self.proofs.clone().acquire_owned().await.expect("it stays open")))
     }
 
     pub fn has(&self, right: Right) -> bool {

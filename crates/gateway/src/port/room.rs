@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use tidelog_core::{MAX_TRANSACTION_BYTES, Proof, Receipt};
+use tidelog_core::{Proof, Receipt};
 use tidelog_listener::{Budget, Charge, Pace, Stalled};
 use tokio::time::timeout;
 
@@ -21,9 +21,13 @@ const BODY_WAIT: Duration = Duration::from_secs(15);
 /// How long a read waits for the pages before it to be taken.
 const PAGE_WAIT: Duration = Duration::from_secs(5);
 
-/// Reads a payment's body, and charges `bodies` for what has arrived, not for what is announced. One that
-/// is too large is cut off one byte too long.
-pub async fn receive(body: Body, bodies: &Arc<Budget>) -> Result<(Vec<u8>, Charge), Refusal> {
+/// Reads a body, and charges `bodies` for what has arrived, not for what is announced. One that
+/// has more than `limit` is cut off one byte too long.
+pub async fn receive(
+    body: Body,
+    limit: usize,
+    bodies: &Arc<Budget>,
+) -> Result<(Vec<u8>, Charge), Refusal> {
     let incomplete = |error| Refusal::Interrupted(format!("the body is incomplete: {error}"));
     let (mut pace, stalled) =
         (Pace::new(BODY_WAIT), |why: Stalled| Refusal::Interrupted(why.to_string()));
@@ -31,7 +35,7 @@ pub async fn receive(body: Body, bodies: &Arc<Budget>) -> Result<(Vec<u8>, Charg
     // It is read to its end in any case, or its sender would not see the refusal.
     while let Some(part) = pace.next(&mut parts).await.map_err(stalled)?.map_err(incomplete)? {
         kept = kept.and_then(|(mut data, mut charge)| {
-            data.extend_from_slice(&part[..part.len().min(MAX_TRANSACTION_BYTES + 1 - data.len())]);
+            data.extend_from_slice(&part[..part.len().min(limit + 1 - data.len())]);
             (data.len() <= SMALL_BYTES || charge.try_resize(data.capacity()))
                 .then_some((data, charge))
         });
@@ -70,7 +74,7 @@ mod tests {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 std::io::Result::Ok(vec![0; bytes_per_s])
             });
-            let received = receive(Body::from_stream(parts), &Budget::new(1 << 20)).await;
+            let received = receive(Body::from_stream(parts), 1 << 20, &Budget::new(1 << 20)).await;
             assert_eq!(received.ok().map(|(data, _)| data.len()), expected);
         }
     }

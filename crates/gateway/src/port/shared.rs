@@ -16,6 +16,7 @@ use super::listener::Permit;
 use crate::Refusal;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
+use crate::proofs::Proofs;
 use crate::reads::Reads;
 
 /// How long a probe waits for the cluster to order something.
@@ -29,6 +30,7 @@ const SAMPLED: usize = 3;
 pub struct Shared {
     payments: Option<Payments>,
     pub reads: Reads,
+    pub proofs: Proofs,
     pub metrics: Metrics,
     /// For probes, which no reader must hold up.
     client: Client,
@@ -40,10 +42,16 @@ pub struct Shared {
 
 impl Shared {
     /// Without `payments` the gateway only reads.
-    pub fn new(payments: Option<Payments>, client: Client, metrics: Metrics) -> Self {
+    pub fn new(
+        payments: Option<Payments>,
+        proofs: Proofs,
+        client: Client,
+        metrics: Metrics,
+    ) -> Self {
         Self {
             payments,
             reads: Reads::new(client.separate()),
+            proofs,
             metrics,
             client,
             trouble: Mutex::default(),

@@ -15,6 +15,7 @@ use serde_json::Value;
 use super::cancellations::delete;
 use super::harness::*;
 use super::not_after::NOT_AFTER;
+use super::proofs::{statement_path, verify};
 use super::thieves::steal_from;
 use crate::harness::{Cluster, TIMEOUT};
 
@@ -71,8 +72,11 @@ impl Description {
         loop {
             let (client, request) = request.try_clone().unwrap().timeout(TIMEOUT).build_split();
             let request = request.unwrap();
-            let names_key = request.url().path().starts_with("/v1/transactions/");
-            let path = if names_key { "/v1/transactions/{key}" } else { request.url().path() };
+            let path = match request.url().path() {
+                path if path.starts_with("/v1/transactions/") => "/v1/transactions/{key}",
+                path if path.starts_with("/v1/receipts/") => "/v1/receipts/{slot}/{index}",
+                path => path,
+            };
             let operation =
                 child(&child("/paths", path), &request.method().as_str().to_lowercase());
             let response = client.execute(request).await.unwrap();
@@ -130,6 +134,14 @@ impl Description {
     }
 }
 
+/// `receipt` with acks that claim an epoch which only the validators could prove.
+fn of_a_later_epoch(receipt: &Value) -> Value {
+    let mut receipt = receipt.clone();
+    let acks = receipt["proof"]["pages"]["order"]["acks"].as_array_mut().unwrap();
+    acks.iter_mut().for_each(|ack| ack["epoch"] = 1.into());
+    receipt
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_it_gives() {
     let mut cluster = Cluster::created(4);
@@ -154,9 +166,16 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
             "/v1/transactions/k",
             "/v1/transactions?key=k",
             "/v1/log",
+            "/v1/receipts/0/0",
+            "/v1/statements",
             "/metrics",
         ]);
-        let others = [app.post("k", "", ""), delete(&app, "/k"), delete(&app, "?key=k")];
+        let others = [
+            app.post("k", "", ""),
+            delete(&app, "/k"),
+            delete(&app, "?key=k"),
+            verify(&app, "", ""),
+        ];
         paths.map(|path| app.get(path)).chain(others)
     };
     expect_all(guarded().map(|it| (401, it)).collect()).await;
@@ -173,8 +192,20 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     upload.peek(&mut [0]).unwrap();
     expect_all(guarded().map(|it| (429, it.bearer_auth("busy"))).collect()).await;
 
-    api.expect(200, post("paid", "10").header(NOT_AFTER, "9999-01-01T00:00:00Z")).await;
+    let paid = api.expect(200, post("paid", "10").header(NOT_AFTER, "9999-01-01T00:00:00Z")).await;
+    let statement = || app.get(&statement_path("t", &paid, &paid)).bearer_auth("all");
+    let check = |proof: &str| verify(&app, "", proof).bearer_auth("all");
+    let mut moved = paid["receipt"].clone();
+    moved["index"] = 1.into();
+    let stated = api.expect(200, statement()).await;
     expect_all(vec![
+        (200, app.get(&format!("/v1/receipts/{}/0", paid["slot"])).bearer_auth("all")),
+        (400, get("/v1/receipts/1/x")),
+        (404, get("/v1/receipts/1000000/0")),
+        (200, check(&paid["receipt"].to_string())),
+        (200, check(stated.as_str().unwrap())),
+        (413, check(&" ".repeat(16_000_001))),
+        (422, check(&moved.to_string())),
         (200, get("/v1/transactions/paid")),
         (200, get("/v1/transactions?key=paid")),
         (200, delete(&app, "/paid").bearer_auth("all")),
@@ -207,6 +238,9 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         (503, delete(&empty, "/k")),
         (503, delete(&empty, "?key=k")),
         (503, empty.get("/v1/log")),
+        (503, empty.get("/v1/receipts/0/0")),
+        (503, empty.get(&statement_path("t", &paid, &paid))),
+        (503, verify(&empty, "", &of_a_later_epoch(&paid["receipt"]).to_string())),
         (503, empty.get("/readyz")),
     ])
     .await;
