@@ -63,6 +63,11 @@ pub struct Args {
     /// A file that holds one token with all rights
     #[arg(long, value_name = "FILE")]
     listen_token_file: Option<PathBuf>,
+    /// Append a line of JSON to this file for each payment, refusal and failed login. While it cannot be written, nothing is paid
+    // Gains a record of which application has paid what. Off because it needs a place and a rotation, and takes
+    // about 500 bytes, 3.5 µs and a second sync for a payment. Turn it on wherever money is real. See journal/an-audit-log.md.
+    #[arg(long, value_name = "FILE")]
+    audit_log: Option<PathBuf>,
     /// The most that its folder takes, beside an earlier release's outbox. It then drops old batches, and after those old keys
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
@@ -156,7 +161,9 @@ pub async fn run(args: Args) -> Result<()> {
         forgets_earlier_keys: args.forget_earlier_keys,
     });
     let signers = args.mirrors.options(&client.cluster())?.signers;
-    let gateway = Gateway::open(client, Config { listen, paying, signers }).await?;
+    let gateway =
+        Gateway::open(client, Config { listen, paying, signers, audit_log: args.audit_log })
+            .await?;
     STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
     tokio::select! {
         () = stop => Ok(()),

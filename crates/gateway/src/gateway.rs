@@ -15,6 +15,7 @@ use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
 use tokio::time::Instant;
 
+use crate::audit::AuditLog;
 use crate::chain_end::ChainEnd;
 use crate::clear_lease::ClearLease;
 use crate::driver::{Handle, Setup};
@@ -23,7 +24,7 @@ use crate::folder::Evidence;
 use crate::forks::ForkWatch;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
-use crate::port::{self, Listen, Listener, Shared};
+use crate::port::{self, Listen, Listener, Recorder, Shared};
 use crate::proofs::Proofs;
 use crate::queue::Application;
 use crate::readers::Readers;
@@ -44,6 +45,8 @@ pub struct Config {
     pub paying: Option<Paying>,
     /// Those that the client relies on, unless they are the listed mirrors. Statements are judged by them.
     pub signers: Option<Signers>,
+    /// The file in which it records each payment, refusal and failed login.
+    pub audit_log: Option<PathBuf>,
 }
 
 /// How a gateway pays.
@@ -76,7 +79,7 @@ impl Gateway {
     /// Opens the socket, and the folder, which blocks for a moment. It needs no validator for that, unless
     /// its key is newer than all the charters that `client` knows.
     pub async fn open(client: Client, config: Config) -> Result<Self, Error> {
-        let Config { listen, paying, signers } = config;
+        let Config { listen, paying, signers, audit_log } = config;
         let access = listen.load()?;
         // Before the socket, which a gateway that was just killed may hold for as long.
         let means = match &paying {
@@ -92,9 +95,18 @@ impl Gateway {
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
         });
+        let audit_log =
+            audit_log.map(|path| AuditLog::open(path, metrics.audit_log_failing.clone()));
+        let audit_log = audit_log.transpose()?;
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
-        let shared = Shared::new(payments, Proofs::new(&client, signers), client.clone(), metrics);
+        let shared = Shared::new(
+            payments,
+            Proofs::new(&client, signers),
+            audit_log,
+            client.clone(),
+            metrics,
+        );
         Ok(Self { listener, shared, forks, client })
     }
 
@@ -107,7 +119,9 @@ impl Gateway {
     /// `reloads` it reads the files of [`Listen`] again.
     pub async fn serve(self, reloads: Signal) -> Error {
         let shared = Arc::new(self.shared);
-        let serve = self.listener.serve(port::routes(shared.clone()), reloads);
+        let recorder =
+            Recorder::new(shared.audit_log.clone(), shared.metrics.failed_logins.clone());
+        let serve = self.listener.serve(port::routes(shared.clone()), recorder, reloads);
         let pay = async {
             let Some((payments, forks)) = shared.payments().ok().zip(self.forks.as_ref()) else {
                 return pending().await;

@@ -13,6 +13,7 @@
 //! That a key is paid once is up to [`tidelog_chain`], and rests on the log alone. The folder only saves the
 //! gateway from reading the log again, so any number of gateways can have one account, on any folders.
 
+mod audit;
 mod beats;
 mod chain_end;
 mod clear_lease;

@@ -25,6 +25,8 @@ pub struct Metrics {
     pub batches_read: Counter,
     pub entries_read: Counter,
     pub halts: Counter,
+    pub failed_logins: Counter,
+    pub audit_log_failing: Gauge,
     pub answer_seconds: Histogram,
     pub gauges: Gauges,
 }
@@ -86,6 +88,10 @@ impl Metrics {
             counter("batches_read", "Batches of its account that it has read from the log");
         let entries_read = counter("entries_read", "Verified entries sent to applications");
         let halts = counter("halts", "How often its disk has begun to fail");
+        let failed_logins = counter("failed_logins", "Requests that have had no known credential");
+        let audit_log_failing = Gauge::default();
+        let help = "1 while it cannot write its audit log";
+        registry.register("audit_log_failing", help, audit_log_failing.clone());
 
         let answer_seconds = Histogram::new(exponential_buckets(0.01, 2.0, 14));
         let help = "From taking a request to the outcomes of all its payments";
@@ -106,6 +112,8 @@ impl Metrics {
             batches_read,
             entries_read,
             halts,
+            failed_logins,
+            audit_log_failing,
             answer_seconds,
             gauges,
         }

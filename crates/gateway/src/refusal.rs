@@ -173,6 +173,11 @@ pub enum Refusal {
     NotReady(Box<Self>),
     #[error("the folder is halted; try again later with the same key. The reason: {0}")]
     Halted(String),
+    #[error(
+        "the gateway cannot write its audit log, so it takes and answers no payment; try again later with \
+         the same key"
+    )]
+    Unrecorded,
     #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
     ReadFailed(String),
     #[error(
@@ -191,6 +196,11 @@ pub enum Refusal {
 }
 
 impl Refusal {
+    /// Its status in HTTP.
+    pub(crate) fn status(&self) -> StatusCode {
+        self.codes().0
+    }
+
     fn codes(&self) -> (StatusCode, Code) {
         match self {
             Self::Invalid(_) | Self::BeforeCutOver | Self::NoDeadlines => {
@@ -232,6 +242,7 @@ impl Refusal {
             | Self::Unopened(_)
             | Self::NotReady(_)
             | Self::Halted(_)
+            | Self::Unrecorded
             | Self::ReadFailed(_)
             | Self::Interrupted(_)
             | Self::Cluster(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),
@@ -290,6 +301,6 @@ impl From<Refusal> for tonic::Status {
 /// An RFC 9457 problem document.
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        problem(self.codes().0, &self.to_string())
+        problem(self.status(), &self.to_string())
     }
 }

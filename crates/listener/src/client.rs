@@ -3,6 +3,7 @@
 //! Each client has its own budget of everything that takes memory, so a port's total is bounded by
 //! its list, and no client can crowd out another.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -103,6 +104,10 @@ impl<R: Role> Client<R> {
         stays
     }
 
+    pub fn name(&self) -> Arc<str> {
+        self.name.lock().clone()
+    }
+
     pub fn has_priority(&self, request: &Request<impl Sized>) -> bool {
         self.role.has_priority(request.uri().path())
     }
@@ -131,6 +136,15 @@ impl<R: Role> Client<R> {
     }
 }
 
+/// Who has sent a request, whether or not it was admitted. Every request has this among its extensions.
+#[derive(Clone)]
+pub struct Caller {
+    /// That of its client, unless its credential is unknown.
+    pub name: Option<Arc<str>>,
+    /// The other end of its connection.
+    pub address: IpAddr,
+}
+
 /// Shows that a request was admitted, and gives access to the role and the budgets of its client.
 pub struct Permit<R> {
     client: Arc<Client<R>>,
@@ -155,7 +169,7 @@ impl<R: Role> Permit<R> {
 
     /// Reads the request's `body` at its client's expense.
     pub fn messages(&self, body: Body) -> Messages {
-        Messages::new(body, self.client.messages.clone(), self.client.name.lock().clone())
+        Messages::new(body, self.client.messages.clone(), self.client.name())
     }
 
     /// Room for `bytes` that a message takes beyond its own, once it is decoded.

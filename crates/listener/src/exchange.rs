@@ -32,7 +32,7 @@ use tokio_util::sync::PollSemaphore;
 use tower::ServiceExt;
 
 use crate::budget::{Budget, Charge, guarded};
-use crate::client::{Client, Permit, Role};
+use crate::client::{Caller, Client, Permit, Role};
 use crate::connection::OpenRequest;
 use crate::error::Denial;
 use crate::input::WatchedBody;
@@ -54,7 +54,9 @@ pub fn start<R: Role>(
     routes: &Router,
 ) -> Responding {
     let (input, routes) = (open.connection.input.clone(), routes.clone());
-    let request = request.map(|body| WatchedBody::new(body, input.clone()));
+    let mut request = request.map(|body| WatchedBody::new(body, input.clone()));
+    let name = client.as_ref().ok().map(|it| it.name());
+    request.extensions_mut().insert(Caller { name, address: open.connection.source });
     let admitted =
         client.clone().and_then(|client| client.clone().admit(client.has_priority(&request)));
     if admitted.is_err()

@@ -45,7 +45,7 @@ mod unrecognised;
 pub use self::accept::Listener;
 pub use self::access_list::{Access, AccessList};
 pub use self::budget::{Budget, Charge};
-pub use self::client::{Credential, Entry, OPEN_SHARES, Permit, Role};
+pub use self::client::{Caller, Credential, Entry, OPEN_SHARES, Permit, Role};
 pub use self::credentials::{BadCredential, Credentials};
 pub use self::descriptors::connection_limit;
 pub use self::error::{Denial, Error, UnusablePem};

@@ -69,6 +69,9 @@ struct Args {
     /// Where the gateway's folder goes. Those of the validators go in TMPDIR
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    /// Have the gateway keep an audit log in its folder
+    #[arg(long)]
+    audit_log: bool,
     /// Which cargo passes
     #[arg(long, hide = true)]
     bench: bool,
@@ -114,7 +117,9 @@ impl Bench {
         cluster.edit(file, "bytes_per_s = 32000000", "bytes_per_s = 500000000");
         let folder = TempDir::new_in(&args.dir).unwrap();
         sched_setaffinity(None, &own).unwrap();
-        let (gateway, app) = gateway::start_in(&cluster, folder.path().to_str().unwrap(), 0, &[]);
+        let dir = folder.path().to_str().unwrap();
+        let audit_log = args.audit_log.then(|| format!("--audit-log={dir}/audit.jsonl"));
+        let (gateway, app) = gateway::start_in(&cluster, dir, 0, audit_log.as_deref().as_slice());
         sched_setaffinity(None, &others).expect("it needs more processors than --cores");
         cluster.start_all();
         Self { args, gateway, app, folder, cluster }

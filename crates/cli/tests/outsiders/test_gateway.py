@@ -4,9 +4,8 @@ import os
 from urllib.request import urlopen
 
 import grpc
-import yaml
 from test_grpc import call
-from test_monitoring import MONITORING, promtool, series_of, unmatched
+from test_monitoring import promtool, queries, series_of, unmatched
 
 SERVICE = "tidelog.gateway.v1.Gateway"
 
@@ -23,10 +22,9 @@ def test_reflection_is_enough_to_pay_ask_and_read():
         assert entries == [(outcome.slot, outcome.index, b"pay bob 10")]
 
 
-def test_the_alerts_use_only_what_is_served():
+def test_the_alerts_and_the_dashboard_use_only_what_is_served():
     served = series_of(os.environ["GATEWAY"])
-    (group,) = yaml.safe_load((MONITORING / "gateway-alerts.yml").read_text())["groups"]
-    assert [name for rule in group["rules"] for name in unmatched(rule["expr"], served)] == []
+    assert [name for query in queries("gateway-") for name in unmatched(query, served)] == []
 
 
 def test_promtool_accepts_the_metrics_and_sees_each_alert_fire():

@@ -16,10 +16,10 @@ MONITORING = Path(__file__).parents[4] / "deploy/monitoring"
 ADDED_SERIES, ADDED_LABELS = [("up", {})], {"job", "instance"}
 
 
-def queries():
-    for group in yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"]:
+def queries(prefix=""):
+    for group in yaml.safe_load((MONITORING / f"{prefix}alerts.yml").read_text())["groups"]:
         yield from (rule["expr"] for rule in group["rules"])
-    dashboard = json.loads((MONITORING / "dashboard.json").read_text())
+    dashboard = json.loads((MONITORING / f"{prefix}dashboard.json").read_text())
     for panel in dashboard["panels"]:
         yield from (target["expr"].replace("$__rate_interval", "1m") for target in panel["targets"])
     for variable in dashboard["templating"]["list"]:

@@ -27,11 +27,13 @@ use tonic_health::pb::health_server::HealthServer;
 use super::health::Health;
 use super::intake::{self, without_position};
 use super::listener::{Permit, require};
+use super::recorder::refuse;
 use super::room::{check_room, check_room_for_receipt, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
 use crate::api::{self, DESCRIPTORS};
+use crate::audit::{Fate, Subject, Trail};
 use crate::driver::Sequence;
 use crate::payments::{Payments, Status};
 use crate::proofs::PROOF_BYTES;
@@ -49,10 +51,15 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
     };
     let (method, built) = (|name| format!("/{SERVICE_NAME}/{name}"), "the schemas were compiled");
     let methods = axum::Router::new()
-        .route(&method("Submit"), post(|shared, permit, call| submit(shared, permit, call, None)))
+        .route(
+            &method("Submit"),
+            post(|shared, permit, trail, call| submit(shared, permit, trail, call, None)),
+        )
         .route(
             &method("SubmitInOrder"),
-            post(|shared, permit, call| submit(shared, permit, call, Some(Sequence::default()))),
+            post(|shared, permit, trail, call| {
+                submit(shared, permit, trail, call, Some(Sequence::default()))
+            }),
         )
         .route(&method("GetTransaction"), post(get_transaction))
         .route(&method("CancelTransaction"), post(cancel_transaction))
@@ -74,6 +81,7 @@ pub fn routes(shared: Arc<Shared>) -> axum::Router {
 async fn submit(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    Extension(trail): Extension<Trail>,
     call: Request,
     sequence: Option<Sequence>,
 ) -> Result<Response, Failed> {
@@ -83,6 +91,7 @@ async fn submit(
     Ok(respond(intake::respond_to(
         call.into_body(),
         shared.payments_of(&permit)?.clone(),
+        trail,
         place,
         sequence,
     )))
@@ -114,13 +123,22 @@ async fn get_transaction(
 async fn cancel_transaction(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    Extension(trail): Extension<Trail>,
     call: Request,
 ) -> Result<Response, Failed> {
     require(&permit, Right::Pay)?;
     check_cluster(&shared, &call)?;
     let api::TransactionRequest { key } = only_message(permit.messages(call.into_body())).await?;
     let payments = &shared.payments_of(&permit)?;
-    transaction(payments, &permit, &payments.cancel(&key).await?)
+    let subject = trail.subject(|| Subject::cancellation(&key));
+    let cancel = async {
+        trail.receive(&subject).await?;
+        let status = payments.cancel(&key).await?;
+        let fate = subject.as_ref().map(|_| Extension(Fate::of_status(&status)));
+        Ok::<_, Failed>((fate, transaction(payments, &permit, &status)?))
+    };
+    let answer = cancel.await;
+    Ok((subject.map(Extension), answer).into_response())
 }
 
 fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<Response, Failed> {
@@ -373,7 +391,7 @@ impl<T: Into<Refusal>> From<T> for Failed {
 
 impl IntoResponse for Failed {
     fn into_response(self) -> Response {
-        tonic::Status::from(self.0).into_http::<Body>()
+        refuse(self.0, true)
     }
 }
 

@@ -25,6 +25,7 @@ use super::listener::{Permit, require};
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
+use crate::audit::{Fate, Subject, Trail};
 use crate::key_header::idempotency_key;
 use crate::payments::{Payments, Reason, Status, Wait};
 use crate::proofs::{PROOF_BYTES, Verdict};
@@ -150,6 +151,7 @@ struct Entries {
 async fn submit(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    Extension(trail): Extension<Trail>,
     RawQuery(query): RawQuery,
     headers: HeaderMap,
     body: Body,
@@ -157,28 +159,36 @@ async fn submit(
     let (data, room) = receive_if_allowed(&permit, Right::Pay, body, MAX_TRANSACTION_BYTES).await?;
     let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
-    let query = Parameters::new(query, &["to", "topic"])?;
-    let (to, topics) = (query.all("to"), query.all("topic"));
-    let draft = payments.draft(&key, (&to, &topics), &data, not_after(&headers)?)?;
+    let subject = trail.subject(|| Subject::payment(&key, &data));
+    let draft = Parameters::new(query, &["to", "topic"]).and_then(|query| {
+        payments.draft(&key, (&query.all("to"), &query.all("topic")), &data, not_after(&headers)?)
+    });
     drop((data, headers));
+    let draft = match draft {
+        Ok(draft) => draft,
+        Err(refusal) => return Ok((subject.map(Extension), refusal).into_response()),
+    };
 
     let pay = async {
+        trail.receive(&subject).await?;
         let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
         drop(room);
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         let status = payments.status_after(&key, outcome).await?;
         // It has its outcome, so the refusal must not say that nothing was done.
         let answer = Transaction::new(payments, &permit, &status).map_err(|_| Refusal::Timeout)?;
-        match status {
-            Status::Pending => Err(Refusal::Timeout),
-            Status::Saved(_) => Ok(Json(Transaction { state: None, ..answer }).into_response()),
+        let answer = match status {
+            Status::Pending => return Err(Refusal::Timeout),
+            Status::Saved(_) => Json(Transaction { state: None, ..answer }).into_response(),
             Status::Cancelled(reason, _) => {
                 let Value::Object(members) = json!(answer) else { unreachable!("it has fields") };
-                Ok(problem_with(StatusCode::GONE, reason.detail(), members))
+                problem_with(StatusCode::GONE, reason.detail(), members)
             }
-        }
+        };
+        Ok((subject.as_ref().map(|_| Fate::of_status(&status)).map(Extension), answer))
     };
-    Ok(about(&key, timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout))))
+    let answer = timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout));
+    Ok((subject.map(Extension), about(&key, answer)).into_response())
 }
 
 async fn receive_if_allowed(
@@ -215,17 +225,19 @@ fn about(key: &str, answer: Result<impl IntoResponse, Refusal>) -> Response {
 async fn transaction_in_query(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    Extension(trail): Extension<Trail>,
     method: Method,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Refusal> {
     require(&permit, Right::Pay)?;
     let key = Parameters::new(query, &["key"])?.one::<String>("key")?.ok_or_else(lost_key)?;
-    Ok(about(&key, transaction(&shared, &permit, &method, &key).await))
+    Ok(transaction(&shared, &permit, &trail, &method, &key).await)
 }
 
 async fn transaction_in_path(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
+    Extension(trail): Extension<Trail>,
     method: Method,
     uri: Uri,
     key: Result<Path<String>, PathRejection>,
@@ -238,23 +250,30 @@ async fn transaction_in_path(
                        name it as in `/v1/transactions?key=K`";
         return Err(Refusal::Invalid(problem.into()));
     }
-    Ok(about(&key, transaction(&shared, &permit, &method, &key).await))
+    Ok(transaction(&shared, &permit, &trail, &method, &key).await)
 }
 
 /// What has become of `key`, which the method `DELETE` cancels first.
 async fn transaction(
     shared: &Shared,
     permit: &Permit,
+    trail: &Trail,
     method: &Method,
     key: &str,
-) -> Result<Response, Refusal> {
-    let payments = shared.payments_of(permit)?;
-    let status = match *method {
-        Method::DELETE => timeout(TIMEOUT, payments.cancel(key)).await,
-        _ => timeout(TIMEOUT, payments.status(key)).await,
+) -> Response {
+    let cancels = method == Method::DELETE;
+    let subject = trail.subject(|| Subject::cancellation(key)).filter(|_| cancels);
+    let answer = async {
+        let payments = shared.payments_of(permit)?;
+        trail.receive(&subject).await?;
+        let status = if cancels { payments.cancel(key).await } else { payments.status(key).await }?;
+        let fate = subject.as_ref().map(|_| Extension(Fate::of_status(&status)));
+        Ok((fate, Json(Transaction::new(payments, permit, &status)?)).into_response())
     };
-    let too_slow = |_| Refusal::Interrupted("the disk or the log has not answered in time".into());
-    Ok(Json(Transaction::new(payments, permit, &status.map_err(too_slow)??)?).into_response())
+    let too_slow =
+        |_| Err(Refusal::Interrupted("the disk or the log has not answered in time".into()));
+    let answer = timeout(TIMEOUT, answer).await.unwrap_or_else(too_slow);
+    (subject.map(Extension), about(key, answer)).into_response()
 }
 
 /// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.

@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Refusal;
 use crate::api::{self, State};
+use crate::audit::{Fate, Subject, Trail};
 use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, Wait};
 use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
@@ -51,6 +52,8 @@ struct Drafted {
     /// The valid ones.
     drafts: Vec<tidelog_chain::Request>,
     payments: Vec<Checked>,
+    /// One for each payment, or none without an audit log.
+    subjects: Vec<Subject>,
 }
 
 impl Drafted {
@@ -63,6 +66,7 @@ impl Drafted {
 /// Requests whose valid payments are accepted.
 struct Group {
     requests: Vec<Vec<Checked>>,
+    subjects: Vec<Subject>,
     accepted: Vec<Accepted>,
     room: OwnedSemaphorePermit,
 }
@@ -71,17 +75,18 @@ struct Group {
 pub fn respond_to(
     body: Body,
     payments: Payments,
+    trail: Trail,
     place: Charge,
     sequence: Option<Sequence>,
 ) -> impl Stream<Item = Result<api::SubmitResponse, Refusal>> {
     // Each group in it holds room for its payments.
     let (groups, mut waiting) = mpsc::unbounded_channel();
-    let taker = payments.clone();
+    let (taker, takers_trail) = (payments.clone(), trail.clone());
     let task = tokio::spawn(async move {
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
         let received = async { Ok(receive(body, sender).await) };
-        let taken = take(&taker, sequence.as_ref(), requests, &groups);
+        let taken = take(&taker, &takers_trail, sequence.as_ref(), requests, &groups);
         let both = tokio::select! {
             () = groups.closed() => return None,
             both = futures::future::try_join(received, taken) => both,
@@ -95,8 +100,18 @@ pub fn respond_to(
         let _held = &place;
         waiting.poll_recv(context)
     });
-    let responses = groups.and_then(move |group| answer(payments.clone(), group)).try_flatten();
-    stream::select(responses, stream::once(task).filter_map(async |why| why.ok()?.map(Err)))
+    let answers_trail = trail.clone();
+    let responses =
+        groups.and_then(move |group| answer(payments.clone(), answers_trail.clone(), group));
+    let break_at_once = stream::once(task).filter_map(async |why| why.ok()?.map(Err));
+    stream::select(responses.try_flatten(), break_at_once)
+        .or_else(move |why| record_end(trail.clone(), why))
+}
+
+/// Records `why` a stream ends. Its application is told in any case.
+async fn record_end<T>(trail: Trail, why: Refusal) -> Result<T, Refusal> {
+    _ = trail.conclude([(&Subject::keyless_payment(), Fate::refused(why.status()))]).await;
+    Err(why)
 }
 
 /// Why a stream takes no more requests, and when its application is told.
@@ -129,12 +144,14 @@ async fn receive(body: Body, requests: mpsc::Sender<Request>) -> Result<(), Refu
 /// Accepts all requests that wait, again and again.
 async fn take(
     payments: &Payments,
+    trail: &Trail,
     sequence: Option<&Sequence>,
     mut waiting: mpsc::Receiver<Request>,
     groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
 ) -> Result<(), Break> {
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
-    let mut drafter = Drafter { payments, is_in_order: sequence.is_some(), has_refused: false };
+    let mut drafter =
+        Drafter { payments, trail, is_in_order: sequence.is_some(), has_refused: false };
     while let Some(first) = waiting.recv().await {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let (began, mut bytes, mut bad_request) = (Instant::now(), 0, None);
@@ -154,6 +171,10 @@ async fn take(
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
         if !requests.is_empty() {
+            let subjects: Vec<_> =
+                requests.iter_mut().flat_map(|it| it.subjects.drain(..)).collect();
+            let checked = subjects.iter().zip(requests.iter().flat_map(|it| &it.payments));
+            trail.receive(checked.filter(|(_, it)| it.is_ok()).map(|(subject, _)| subject)).await?;
             let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
             let accept = async {
                 let room = room.clone().acquire_many_owned(count as u32).await;
@@ -169,7 +190,7 @@ async fn take(
                 timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
             drop(drafts);
             let requests = requests.into_iter().map(|request| request.payments).collect();
-            let _ = groups.send(Ok(Group { requests, accepted, room }));
+            let _ = groups.send(Ok(Group { requests, subjects, accepted, room }));
         }
         bad_request.map_or(Ok(()), Err)?;
         drop(charges);
@@ -188,6 +209,7 @@ fn held(payments: &Payments) -> Break {
 /// Checks the payments of one stream.
 struct Drafter<'a> {
     payments: &'a Payments,
+    trail: &'a Trail,
     is_in_order: bool,
     has_refused: bool,
 }
@@ -196,12 +218,17 @@ impl Drafter<'_> {
     fn draft_all(&mut self, request: Bytes) -> Result<Drafted, Refusal> {
         let decoded = request::payments(request)?;
         let (mut drafts, mut payments) = (Vec::new(), Vec::with_capacity(decoded.len()));
+        let mut subjects = Vec::new();
         for payment in decoded {
+            subjects.extend(self.trail.subject(|| match &payment {
+                Ok(it) => Subject::payment(&it.key, &it.data),
+                Err(_) => Subject::keyless_payment(),
+            }));
             let draft = payment.and_then(|it| self.draft(&it));
             self.has_refused |= draft.is_err();
             payments.push(draft.map_err(Box::new).map(|draft| drafts.push_mut(draft).content()));
         }
-        Ok(Drafted { drafts, payments })
+        Ok(Drafted { drafts, payments, subjects })
     }
 
     fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
@@ -224,12 +251,14 @@ impl Drafter<'_> {
 /// The responses of a group, each of which is made only when it can be sent.
 async fn answer(
     payments: Payments,
-    Group { requests, accepted, room }: Group,
+    trail: Trail,
+    Group { requests, subjects, accepted, room }: Group,
 ) -> Result<impl Stream<Item = Result<api::SubmitResponse, Refusal>>, Refusal> {
     let mut replies = Vec::with_capacity(accepted.len());
     for part in accepted {
         replies.push(payments.outcomes(part).await?);
     }
+    trail.conclude(subjects.iter().zip(fates(&requests, &replies))).await?;
     let mut replies = replies.into_iter().flatten();
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;
@@ -239,6 +268,15 @@ async fn answer(
         };
         Ok(response(request.into_iter().filter_map(reply)))
     }))
+}
+
+/// One for each payment of `requests`, whose valid ones have got these `replies`.
+fn fates(requests: &[Vec<Checked>], replies: &[Vec<Reply>]) -> impl Iterator<Item = Fate> {
+    let mut replies = replies.iter().flatten();
+    requests.iter().flatten().filter_map(move |payment| match payment {
+        Ok(_) => replies.next().map(Fate::of_reply),
+        Err(refusal) => Some(Fate::refused(refusal.status())),
+    })
 }
 
 /// That of a payment that has asked for `content`.

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::middleware::map_request;
-use axum::response::{IntoResponse, Response};
+use axum::middleware::{from_fn_with_state, map_request};
+use axum::response::Response;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tidelog_listener::{Access, AccessList, connection_limit, grpc};
@@ -17,6 +17,7 @@ use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 
 use super::access::Listen;
+use super::recorder::{PROBES, Recorder, record, refuse};
 use super::role::Rights;
 use crate::rights::Right;
 use crate::{Error, Refusal};
@@ -26,8 +27,6 @@ use crate::{Error, Refusal};
 const CONNECTIONS: usize = 8192;
 /// For the folder's files, and for the connections to validators.
 const OWN_DESCRIPTORS: usize = 768;
-/// The paths that need no credential.
-const PROBES: [&str; 3] = ["/livez", "/readyz", "/grpc.health.v1.Health/Check"];
 
 /// Every request but a probe has one among its extensions.
 pub type Permit = tidelog_listener::Permit<Rights>;
@@ -62,7 +61,13 @@ impl Listener {
         registry.register("reload_refused", help, self.reloader.refused.clone());
     }
 
-    pub async fn serve(self, routes: Router, reloads: Signal) -> Infallible {
+    pub async fn serve(
+        self,
+        routes: Router,
+        recorder: Arc<Recorder>,
+        reloads: Signal,
+    ) -> Infallible {
+        let routes = routes.layer(map_request(admit)).layer(from_fn_with_state(recorder, record));
         let report = |problem| match problem {
             Some(problem) => tracing::error!(
                 "applications will reject the certificate of --listen-identity, which {problem}, \
@@ -73,7 +78,7 @@ impl Listener {
         tokio::select! {
             never = self.reloader.access.watch_certificate(report) => never,
             never = self.reloader.run(reloads) => never,
-            never = self.socket.serve(routes.layer(map_request(admit))) => never,
+            never = self.socket.serve(routes) => never,
         }
     }
 }
@@ -107,12 +112,8 @@ async fn admit(mut request: Request) -> Result<Request, Response> {
     if PROBES.contains(&request.uri().path()) {
         return Ok(request);
     }
-    let is_grpc = grpc::is_call(&request);
-    let permit = match Permit::of(request.extensions()) {
-        Ok(permit) => permit,
-        Err(why) if is_grpc => return Err(tonic::Status::from(Refusal::from(why)).into_http()),
-        Err(why) => return Err(Refusal::from(why).into_response()),
-    };
+    let permit = Permit::of(request.extensions());
+    let permit = permit.map_err(|why| refuse(why.into(), grpc::is_call(&request)))?;
     request.extensions_mut().insert(permit);
     Ok(request)
 }

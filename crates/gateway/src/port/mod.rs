@@ -6,6 +6,7 @@ mod health;
 mod http;
 mod intake;
 mod listener;
+mod recorder;
 mod role;
 mod room;
 mod shared;
@@ -14,6 +15,7 @@ use std::sync::Arc;
 
 pub use self::access::Listen;
 pub(crate) use self::listener::Listener;
+pub(crate) use self::recorder::Recorder;
 pub(crate) use self::shared::Shared;
 use crate::Refusal;
 

@@ -14,6 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use super::listener::Permit;
 use crate::Refusal;
+use crate::audit::AuditLog;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proofs::Proofs;
@@ -32,6 +33,7 @@ pub struct Shared {
     pub reads: Reads,
     pub proofs: Proofs,
     pub metrics: Metrics,
+    pub audit_log: Option<AuditLog>,
     /// For probes, which no reader must hold up.
     client: Client,
     /// Why no node let it submit at its last try, or read if it only reads.
@@ -45,6 +47,7 @@ impl Shared {
     pub fn new(
         payments: Option<Payments>,
         proofs: Proofs,
+        audit_log: Option<AuditLog>,
         client: Client,
         metrics: Metrics,
     ) -> Self {
@@ -53,6 +56,7 @@ impl Shared {
             reads: Reads::new(client.separate()),
             proofs,
             metrics,
+            audit_log,
             client,
             trouble: Mutex::default(),
             admitted_by: Mutex::default(),
@@ -73,9 +77,14 @@ impl Shared {
     pub async fn readiness(&self) -> Result<(), Refusal> {
         self.payments.as_ref().map_or_else(|| self.reads.forks.readiness(), Payments::readiness)?;
         self.denial().map_or(Ok(()), Err)?;
+        self.audit_readiness()?;
         let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
         Ok(())
+    }
+
+    fn audit_readiness(&self) -> Result<(), Refusal> {
+        self.audit_log.as_ref().map_or(Ok(()), AuditLog::readiness)
     }
 
     /// Lets an idle gateway notice that it has lost its right, or its way to the nodes. This adds nothing to the log.
@@ -155,7 +164,7 @@ impl Shared {
 
     pub fn render_metrics(&self) -> String {
         self.payments.iter().for_each(Payments::measure);
-        if self.trouble.lock().is_some() {
+        if self.trouble.lock().is_some() || self.audit_readiness().is_err() {
             self.metrics.gauges.can_pay.set(0);
         }
         self.metrics.render()

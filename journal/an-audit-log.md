@@ -1,0 +1,24 @@
+# An audit log
+
+**The problem.** Nothing recorded which application had paid, so a gateway failed a bank's review. A record is worth something only if no payment can escape it.
+
+| question | chosen | not chosen, and why |
+| --- | --- | --- |
+| When is a line written? | One is synced before the key reaches the driver, and another is written with the outcome. | One line with the outcome: a crash, a hang-up or a full disk would leave a payment that counts and has no line. |
+| Where does it go? | To a file of its own, by one task. All lines that wait share a sync. | The daemon's log drops lines when nobody takes them, which is right for that log. |
+| How is it rotated? | The writer compares the name's inode with its file's before each write. | A signal can be forgotten, and the lines would then go to a deleted file. |
+| What does a refusal's line say? | Its HTTP status. | Its message can quote a request, and so a payment's data. |
+| How many failed logins get a line? | 600 a minute, with a count of the rest. | All: a stranger could fill the disk, and so stop all payments. |
+
+## What it costs
+
+`cargo test -p tidelog --bench gateway --no-run` built the benchmark, in the `dev` profile. It ran with `--rate 100000 --seconds 10 --warm-up 4`, alternately without and with `--audit-log`: one stream, 250 bytes a payment,
+and four cores for the gateway. **The machine of 32 cores had a load of 250 to 410 from other work, on the same disk,** so no run kept up, and only the processor time says much.
+
+| | payments a second | µs a payment |
+| --- | --- | --- |
+| without | 40,580; 81,460; 71,429 | 12.9; 10.9; 12.0 |
+| with | 43,216; 53,548; 56,739 | 15.2; 15.9; 15.2 |
+
+So the log takes about 3.5 µs and 500 bytes a payment, none of it on the payer's thread. The rate fell by more than that explains. A stream has 1 MiB of requests that are not accepted yet,
+which is about 3,700 payments, and those now wait for a sync.
