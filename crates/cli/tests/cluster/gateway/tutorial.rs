@@ -1,7 +1,7 @@
-//! Follows docs/tutorial.md as a newcomer would, on other ports.
+//! Follows docs/tutorial.md and docs/two-banks.md as a newcomer would, on other ports.
 //!
-//! A `python` block is saved under the name in its first line. In a `console` block, each command must
-//! succeed and print what follows it, where `…` matches any part of a line. The first command runs in
+//! A `python` or `xml` block is saved under the name in its first line. In a `console` block, each command
+//! must succeed and print what follows it, where `…` matches any part of a line. The first command runs in
 //! a terminal of its own, and all the others in one shell.
 
 use std::fs::{self, File};
@@ -15,7 +15,8 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use crate::harness::{Cluster, Process, until};
 use crate::manual::Page;
 
-const PAGE: Page = Page("tutorial.md");
+const FIRST: Page = Page("tutorial.md");
+const TWO_BANKS: Page = Page("two-banks.md");
 /// The shell prints this after each command.
 const DONE: &str = "\u{1e}";
 
@@ -88,7 +89,13 @@ impl Drop for Terminal<'_> {
 #[test]
 #[ignore = "needs curl, jq and Python packages: run checks/all"]
 fn the_tutorial_works_as_it_is_written() {
-    follow_the_tutorial(&Cluster::empty(4));
+    follow(&FIRST, &Cluster::empty(4));
+}
+
+#[test]
+#[ignore = "needs curl and jq: run checks/all"]
+fn the_tutorial_of_two_banks_works_as_it_is_written() {
+    follow(&TWO_BANKS, &Cluster::empty(4));
 }
 
 /// Four firms and a payer found a cluster by the ceremony, in the folders that `dev` runs.
@@ -127,7 +134,7 @@ fn founded() -> Cluster {
 #[test]
 #[ignore = "needs curl, jq and Python packages: run checks/all"]
 fn the_tutorial_works_as_it_is_written_on_a_founded_cluster() {
-    follow_the_tutorial(&founded());
+    follow(&FIRST, &founded());
 }
 
 #[test]
@@ -155,13 +162,15 @@ fn the_commands_of_the_readme_work_on_a_cluster_of_dev_and_on_a_founded_one() {
     }
 }
 
-fn follow_the_tutorial(cluster: &Cluster) {
+fn follow(page: &Page, cluster: &Cluster) {
     let (base, gateway) = (cluster.client_port(0), cluster.spare_port());
-    let page =
-        PAGE.text().replace(":7400", &format!(":{base}")).replace(":7408", &format!(":{gateway}"));
-    for program in blocks(&page, "python") {
-        let name = program.lines().next().unwrap().strip_prefix("# ").unwrap();
-        fs::write(cluster.path(name), program).unwrap();
+    let ports = [(7400, base), (7408, gateway), (7409, gateway + 1), (7410, gateway + 2)];
+    let page = ports.iter().fold(page.text().to_owned(), |text, (written, free)| {
+        text.replace(&format!(":{written}"), &format!(":{free}"))
+    });
+    for file in blocks(&page, "python").chain(blocks(&page, "xml")) {
+        let name = file.split_whitespace().nth(1).unwrap();
+        fs::write(cluster.path(name), file).unwrap();
     }
     let steps = steps(&page);
     let (dev, steps) = steps.split_first().unwrap();
