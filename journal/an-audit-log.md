@@ -13,12 +13,15 @@
 ## What it costs
 
 `cargo test -p tidelog --bench gateway --no-run` built the benchmark, in the `dev` profile. It ran with `--rate 100000 --seconds 10 --warm-up 4`, alternately without and with `--audit-log`: one stream, 250 bytes a payment,
-and four cores for the gateway. **The machine of 32 cores had a load of 250 to 410 from other work, on the same disk,** so no run kept up, and only the processor time says much.
+and four cores for the gateway. **The machine of 32 cores had a load of 90 to 410 from other work, on the same disk,** so no run kept up, and only the processor time says much.
 
-| | payments a second | µs a payment |
-| --- | --- | --- |
-| without | 40,580; 81,460; 71,429 | 12.9; 10.9; 12.0 |
-| with | 43,216; 53,548; 56,739 | 15.2; 15.9; 15.2 |
+| a stream may have unaccepted | the log | payments a second | µs a payment |
+| --- | --- | --- | --- |
+| 1 MiB | off | 40,580; 81,460; 71,429 | 12.9; 10.9; 12.0 |
+| 1 MiB | on | 43,216; 53,548; 56,739 | 15.2; 15.9; 15.2 |
+| 1 MiB | off | 85,711; 79,703; 84,758; 83,577 | 11.2; 12.4; 12.3; 12.5 |
+| 4 MiB | on | 64,553; 74,093; 79,513; 69,117 | 14.5; 12.5; 13.9; 15.7 |
 
-So the log takes about 3.5 µs and 500 bytes a payment, none of it on the payer's thread. The rate fell by more than that explains. A stream has 1 MiB of requests that are not accepted yet,
-which is about 3,700 payments, and those now wait for a sync.
+The log takes 2 to 3.5 µs and 500 bytes a payment, none of it on the payer's thread. In the first three pairs the median rate fell by 25%, which is more than four cores explain.
+The likely cause is that a stream's 1 MiB of unaccepted requests, about 3,700 payments, now wait for a sync. So a stream gets 4 MiB with the log on, and in the next four pairs the median fell by 15%.
+The load had fallen meanwhile, so that gain is not proven. Whether 100,000 a second hold with the log on a quiet machine has yet to be measured.

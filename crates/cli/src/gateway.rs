@@ -65,7 +65,7 @@ pub struct Args {
     listen_token_file: Option<PathBuf>,
     /// Append a line of JSON to this file for each payment, refusal and failed login. While it cannot be written, nothing is paid
     // Gains a record of which application has paid what. Off because it needs a place and a rotation, and takes
-    // about 500 bytes, 3.5 µs and a second sync for a payment. Turn it on wherever money is real. See journal/an-audit-log.md.
+    // about 500 bytes, 3 µs and a second sync for a payment. Turn it on wherever money is real. See journal/an-audit-log.md.
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
     /// The most that its folder takes, beside an earlier release's outbox. It then drops old batches, and after those old keys

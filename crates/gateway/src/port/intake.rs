@@ -27,6 +27,9 @@ const UNANSWERED: u32 = 250_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
+/// The bytes with an audit log. A group then waits for a sync, so its size sets the stream's rate
+/// on a slow disk (journal/an-audit-log.md).
+const AUDITED_BYTES: usize = 4 << 20;
 /// A group goes to the driver in parts of so many payments. Other applications wait while it looks a
 /// part's keys up, and a part is taken whole however little room the queue has.
 const OFFERED: usize = 2048;
@@ -85,7 +88,8 @@ pub fn respond_to(
     let task = tokio::spawn(async move {
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
-        let received = async { Ok(receive(body, sender).await) };
+        let bytes = if takers_trail.log.is_some() { AUDITED_BYTES } else { GATHERED_BYTES };
+        let received = async { Ok(receive(body, bytes, sender).await) };
         let taken = take(&taker, &takers_trail, sequence.as_ref(), requests, &groups);
         let both = tokio::select! {
             () = groups.closed() => return None,
@@ -128,11 +132,11 @@ impl From<Refusal> for Break {
     }
 }
 
-/// Reads requests, until the application closes its side.
-async fn receive(body: Body, requests: mpsc::Sender<Request>) -> Result<(), Refusal> {
+/// Reads requests, until the application closes its side. It pauses while `bytes` of them are not accepted.
+async fn receive(body: Body, bytes: usize, requests: mpsc::Sender<Request>) -> Result<(), Refusal> {
     // It is `unpaid` that bounds the messages, since that makes the stream wait and refuses nothing.
     let mut messages = Messages::new(body, Budget::new(usize::MAX), "applications".into());
-    let unpaid = Budget::new(GATHERED_BYTES);
+    let unpaid = Budget::new(bytes);
     loop {
         drop(unpaid.charge(0).await);
         let Some(message) = messages.next(REQUEST_BYTES).await? else { return Ok(()) };
