@@ -111,6 +111,10 @@ impl Archived {
         matches!(self, Self::Whole(_))
     }
 
+    pub fn is_bare(&self) -> bool {
+        matches!(self, Self::Whole(entry) if entry.is_bare())
+    }
+
     pub fn leaf(&self) -> Leaf {
         match self {
             Self::Whole(LogEntry { leaf, .. })

@@ -45,16 +45,25 @@ impl WholeLog {
         }
     }
 
-    /// A copy of `slot` that this validator has written itself, and that `fits`.
+    /// A copy of `slot` that this validator has written itself, and that `fits`. A mirror that has
+    /// had shards may have archived the leaf alone and later the batch, and the batch then counts.
     pub(super) fn tagged_copy(
         &self,
         slot: Slot,
         fits: impl Fn(&Archived) -> bool,
     ) -> Result<Option<Archived>> {
-        self.find_tagged(slot, |key, tag, archived| {
+        let accepts = |key: &ArchiveKey, tag: &Digest, archived: &Archived| {
             let is_formless = || key.has_made_formless(tag, archived) && self.is_enough(archived);
             (key.has_made(tag, archived) || is_formless()) && fits(archived)
-        })
+        };
+        match self.find_tagged(slot, accepts)? {
+            Some(bare) if bare.is_bare() => {
+                let has_batch =
+                    |key: &_, tag: &_, it: &Archived| !it.is_bare() && accepts(key, tag, it);
+                Ok(self.find_tagged(slot, has_batch)?.or(Some(bare)))
+            }
+            found => Ok(found),
+        }
     }
 
     fn find_tagged(

@@ -1,7 +1,8 @@
 //! What a mirror's store remembers over a restart, and what it forgets.
 
+use bytes::Bytes;
 use tidelog_core::{NodeId, Peer, Slot};
-use tidelog_store::{Disk, Maintenance, MemoryDisk, Settings};
+use tidelog_store::{Disk, Held, LogEntry, Maintenance, MemoryDisk, Settings};
 
 use crate::{
     history::{History, decide, settings},
@@ -75,4 +76,35 @@ fn a_log_that_begins_late_does_not_take_its_manifest_for_damaged() {
     store.blocks().backfill(&history.blocks[31..]).unwrap();
     (0..1000).for_each(|_| _ = store.maintain(Maintenance::StartFiles).unwrap());
     assert_eq!((store.log().start(), store.health().damaged_files), (Slot(80), vec![]));
+}
+
+#[test]
+fn a_batch_that_was_fetched_after_the_last_shard_left_is_not_hidden_by_its_archived_leaf() {
+    let (mut machine, history) = (mirror(Slot(0)), History::of(100, 300));
+    // A pack must hold several leaves, or that of a repair would have its name and replace it.
+    machine.settings.log_budget = Some(64_000);
+    let (store, entries) = (machine.open(), history.entries(0..200));
+    history.blocks.iter().for_each(|it| store.commit(&decide(it)).unwrap());
+    for entry in &entries {
+        let leaf_alone = LogEntry { bytes: Bytes::new(), outline: Bytes::new(), ..entry.clone() };
+        store.log().append(&[leaf_alone]).unwrap();
+        tidy(&store).unwrap();
+    }
+    assert!(store.log().needs_archive(Slot(0)));
+
+    store.log().set_has_shards(false);
+    for entry in &entries {
+        assert_eq!(store.log().read(entry.leaf.slot).unwrap(), Some(Held::Damaged));
+        store.log().repair(std::slice::from_ref(entry)).unwrap();
+        tidy(&store).unwrap();
+    }
+    assert!(store.log().needs_archive(Slot(0)));
+    for has_shards in [false, true] {
+        store.log().set_has_shards(has_shards);
+        for entry in &entries {
+            let held = store.log().read(entry.leaf.slot).unwrap();
+            assert!(matches!(held, Some(Held::Whole(it)) if it.bytes == entry.bytes));
+        }
+    }
+    assert_eq!(store.log().first_damaged(), None);
 }
