@@ -342,6 +342,15 @@ fn check_token(cluster: &Cluster, options: &Options, home: &Node) -> Result<(), 
         return Ok(());
     };
     let home = &home.operator.name;
+    let mirrors = cluster.present_mirrors();
+    if let Some(shard) =
+        mirrors.iter().flat_map(|it| &it.shards).find(|it| named.contains(&it.node.id))
+    {
+        return Err(Error::Setup(format!(
+            "the token is for the shard {}, where readers need a certificate; use a token of {home}",
+            shard.node.operator.name
+        )));
+    }
     match nodes(cluster).into_values().find(|(node, _)| named.contains(&node.id)) {
         Some((node, _)) => Err(Error::Setup(format!(
             "the token is for {}, and {home} could misuse it; name the node that it is for",

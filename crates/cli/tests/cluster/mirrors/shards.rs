@@ -155,6 +155,15 @@ fn every_kind_of_reader_is_served_and_a_payee_gets_its_payments_past_the_coordin
 }
 
 #[test]
+fn a_token_of_a_shard_is_refused_for_what_it_is_and_not_shown_to_the_coordinator() {
+    let cluster = Cluster::created_with_shards(4, 1, 1);
+    fs::write(cluster.path("token"), cluster.ok(&["token", "--config", &cluster.config(5)]))
+        .unwrap();
+    let refusal = cluster.refusal(&["read", "--via", "mirror-4", "--token-file", "token"]);
+    assert!(refusal.contains("the token is for the shard shard-5"), "{refusal}");
+}
+
+#[test]
 fn a_mirror_serves_all_while_a_shard_is_dead_or_hung_and_the_others_fetch_what_it_held() {
     let mut market = Market::new(1, 3);
     market.ports([5, 6]).into_iter().for_each(|port| market.pay_until_held_at(port));
