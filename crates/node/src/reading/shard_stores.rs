@@ -272,6 +272,7 @@ impl Storage for ShardStores {
             generation: self.process.wrapping_add(self.store.losses()),
             end: self.store.end(),
             is_ready: !is_slow && !has_failed && self.store.has_room(),
+            is_short_of_room: self.store.is_short_of_room(),
             ..Standing::default()
         }
     }

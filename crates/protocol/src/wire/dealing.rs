@@ -100,4 +100,6 @@ pub struct Standing {
     pub end: Slot,
     /// Whether its disk takes batches without delay.
     pub is_ready: bool,
+    /// Whether its archive has fallen behind, so that it needs the rest of its budget for new batches.
+    pub is_short_of_room: bool,
 }

@@ -106,6 +106,12 @@ impl Local {
             || index.bytes > (self.budget / 4 * 3).max(Draft::EMPTY)
     }
 
+    /// This lies two segments above [`Self::is_crowded`], which is the usual state.
+    pub fn is_short_of_room(&self) -> bool {
+        let index = self.index.lock();
+        index.slots.len() > MOST_SLOTS / 16 * 13 || index.bytes > self.budget / 16 * 13
+    }
+
     /// How often it has found slots damaged.
     pub fn losses(&self) -> u64 {
         self.losses.load(SeqCst)

@@ -130,6 +130,11 @@ impl ShardStore {
         self.local.has_room()
     }
 
+    /// Whether more is on the disk than an archive that keeps up would leave there.
+    pub fn is_short_of_room(&self) -> bool {
+        self.local.is_short_of_room()
+    }
+
     /// Has the archive name its owner now, rather than before its first pack. Fails if it is another's.
     pub fn claim_archive(&self) -> Result<()> {
         self.remote.packs.access.claim()

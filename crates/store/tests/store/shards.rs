@@ -99,6 +99,7 @@ fn scattered_slots_are_read_and_listed_from_the_disk_and_the_archive_within_the_
     machine.disk.power_cut();
     let store = open(&machine);
     assert!(store.has_room() && machine.bytes_in("slots/0") <= BUDGET);
+    assert!(!store.is_short_of_room());
     let archived = entries.iter().filter(|it| store.needs_archive(it.leaf.slot)).count();
     assert!((100..300).contains(&archived), "{archived} are in the archive");
     assert_holds_just(&store, &entries);
@@ -268,6 +269,7 @@ fn a_shard_whose_archive_is_down_fills_its_budget_and_still_lists_and_reads_its_
         tidy(&store).unwrap();
         done += 1;
     }
+    assert!(store.is_short_of_room());
     assert_holds_just(&store, &entries[..done]);
     assert!(store.health().archive_alarm.is_some());
 

@@ -320,6 +320,7 @@ impl Dealer {
         let Some(batch) = self.batches.get_mut(&name) else { return false };
         let eligible = |id, shard: &Shard| {
             shard.has_entered(batch.ordered.map_or(0, |it| it.epoch))
+                && (!batch.is_repair() || shard.takes_repairs())
                 && batch.hands.iter().all(|it| it.shard != id)
         };
         let quickest = quickest(&self.shards, now, weight, eligible);

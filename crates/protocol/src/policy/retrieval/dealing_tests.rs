@@ -23,6 +23,7 @@ struct Shard {
     bytes_per_s: f64,
     is_down: bool,
     has_hung_disk: bool,
+    is_short_of_room: bool,
     generation: u64,
     /// Oldest first: when its first chunk can come, and how many bytes are missing.
     fetches: Vec<(Duration, BatchName, f64)>,
@@ -60,6 +61,7 @@ impl Shard {
                     generation,
                     end,
                     is_ready,
+                    is_short_of_room: self.is_short_of_room,
                 }));
             }
         };
@@ -235,6 +237,24 @@ fn no_fault_of_a_shard_delays_a_slot_by_a_second_and_all_that_it_held_is_fetched
             "{seed}: {longest:?}"
         );
     }
+}
+
+#[test]
+fn shards_that_are_short_of_room_get_only_new_batches_until_they_have_more() {
+    let mut mirror = Mirror::new(0, 3, 60.0);
+    mirror.run(5, 60.0);
+    mirror.settle(2);
+    let lost = std::mem::take(&mut mirror.shards[0].held);
+    mirror.shards[0].generation += 1;
+    mirror.shards.iter_mut().for_each(|it| it.is_short_of_room = true);
+    mirror.run(5, 60.0);
+    mirror.settle(2);
+    let is_held = |slot| mirror.shards.iter().any(|it| it.held.contains_key(slot));
+    assert!(!lost.is_empty() && !lost.keys().any(is_held));
+
+    mirror.shards[2].is_short_of_room = false;
+    mirror.settle(10);
+    assert!(lost.keys().all(|slot| mirror.shards[2].held.contains_key(slot)));
 }
 
 #[test]

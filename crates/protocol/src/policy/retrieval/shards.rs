@@ -45,6 +45,10 @@ impl Shard {
         self.standing.is_some_and(|it| it.epoch >= epoch)
     }
 
+    pub fn takes_repairs(&self) -> bool {
+        self.standing.is_some_and(|it| !it.is_short_of_room)
+    }
+
     /// So much time has passed with what it owes.
     pub fn age(&mut self, time: Duration) {
         let kept = (-time.as_secs_f64() / MEMORY.0).exp();
