@@ -115,6 +115,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
 | [one-witness-at-a-time](one-witness-at-a-time.md) | Each witness retires the one before it and links to the next, and an empty one waits for an operator. |
+| [attacking-catalogues-and-shards](attacking-catalogues-and-shards.md) | An independent test lost no share and hid no payment. But a mirror that had lost its last shard repaired itself for ever, and an outage of a bucket let repairs crowd out new batches. |
 | [attacking-the-witness-and-the-seal](attacking-the-witness-and-the-seal.md) | An independent test forked the log by a runbook, repaired two steps of a proof, and closed the gaps that were admitted. |
 | [fences](fences.md) | A vote can outlive its chunk, so a validator withdraws its votes through the log. Certificates never expire by age. |
 | [old-disks-and-full-stores](old-disks-and-full-stores.md) | Runs with random names show a roll-back at any later time, and a chunk store that liars could fill is refused. |
