@@ -32,6 +32,10 @@ impl Filler {
         Self { folder, pattern }
     }
 
+    fn first(&self) -> u32 {
+        self.folder.reach(Duration::ZERO).unwrap().first_slot.0 as u32
+    }
+
     fn end(&self) -> u32 {
         self.folder.tip().unwrap().next_slot.0 as u32
     }
@@ -98,6 +102,65 @@ fn every_key_is_found_however_merges_overlap_and_wherever_the_power_is_cut() {
             }
             filler.check((random.random_range(0..500)..filler.end() + 2000).step_by(500));
         }
+    }
+}
+
+#[test]
+fn a_folder_forgets_only_its_oldest_keys_amid_merges_and_power_cuts() {
+    let limits = Limits { keep: Duration::ZERO, ..SMALL };
+    let horizon = Gateway::open(&memory(0), limits).unwrap().payer.horizon().clone();
+    for seed in 0..5 {
+        let (disk, mut random) = (memory(seed), ChaCha8Rng::seed_from_u64(seed));
+        let open = || Filler::open(disk.clone(), SMALL.disk_bytes * 2);
+        let (mut filler, mut durable, mut forgotten_amid_merges) = (open(), 0, 0);
+        let (mut planned, mut done) = (Vec::new(), VecDeque::new());
+        // Forgotten keys that have been paid again, each with its new slot.
+        let mut repaid = Vec::new();
+        while filler.end() < 300_000 {
+            match random.random_range(0..100) {
+                0..35 => {
+                    let (mut link, first) =
+                        (filler.link(random.random_range(1..3000)), filler.first());
+                    if first > 0 && repaid.iter().all(|(key, _)| *key != first - 1) {
+                        link.keys.push(KeyRecord { key: hash(first - 1), ..link.keys[0] });
+                        repaid.push((first - 1, filler.end()));
+                    }
+                    filler.push(link);
+                    filler.folder.make_room(Duration::ZERO, &horizon).unwrap();
+                    forgotten_amid_merges +=
+                        usize::from(filler.first() > first && !planned.is_empty());
+                }
+                35..45 => {
+                    filler.write();
+                    durable = filler.end();
+                }
+                45..70 => planned.extend(filler.folder.plan_merge()),
+                70..82 if !planned.is_empty() => {
+                    let merge = planned.remove(random.random_range(0..planned.len()));
+                    done.push_back(merge.run(&AtomicBool::new(false)));
+                }
+                82..99 if !done.is_empty() => {
+                    filler.folder.finish_merge(done.pop_front().unwrap()).unwrap();
+                }
+                99.. => {
+                    let first = filler.first();
+                    drop(filler);
+                    (planned, done) = Default::default();
+                    disk.power_cut();
+                    filler = open();
+                    assert!(filler.end() >= durable && filler.first() <= first, "seed {seed}");
+                    repaid.retain(|(_, slot)| *slot < filler.end());
+                }
+                _ => {}
+            }
+            let first = filler.first();
+            filler.check((first..filler.end() + 2000).step_by(random.random_range(400..600)));
+            for &(key, slot) in &repaid {
+                let found = filler.folder.get(hash(key)).unwrap().map(|it| it.position.slot);
+                assert_eq!(found, (slot >= first).then_some(Slot(slot.into())), "seed {seed}");
+            }
+        }
+        assert!(forgotten_amid_merges > 10, "seed {seed}");
     }
 }
 
