@@ -363,6 +363,18 @@ fn a_burst_on_slow_lanes_only_waits() {
 }
 
 #[test]
+fn no_batch_of_a_burst_is_sent_twice_if_every_lane_advises_a_slow_pace() {
+    let mut world = World::new();
+    world.set_all(|it| it.advice.interval = 10 * TICK);
+    let mut copy = world.start_writer(config(0));
+    let before = copy.sent.len();
+    world.burst(&mut copy, "burst", 600);
+    assert!(world.run_until(&mut copy, |it| it.payer.pending().is_empty()) <= 10 * TICK * 202);
+    assert!(copy.index.values().all(|(_, verdict)| verdict.content().is_some()));
+    assert_eq!((copy.payer.hedges(), copy.sent.len() - before), (0, 201));
+}
+
+#[test]
 fn a_home_that_takes_less_than_the_load_delays_little_whatever_it_advises() {
     let homes: [fn(&mut crate::world::Validator); 6] = [
         |it| it.pace = seconds(1),
