@@ -67,6 +67,8 @@ class World(Processes):
         self.founding_file, self.copies = root / "founding.toml", [self.cluster]
         # The gateways' ports and accounts by their names.
         self.ports, self.accounts = {}, {}
+        # Whether the relays that are started from now on stall their ways to single validators.
+        self.has_uneven_relays = False
         # The token that validators want, and the words that come before their command.
         self.token, self.launcher = None, []
         # The clients of `use_tls` that have a token, and how those begin at each node that is no founder.
@@ -355,7 +357,8 @@ class World(Processes):
         """Starts the process `relay-NAME`. Returns a cluster file whose addresses lead through it."""
         first, nodes = RELAY_PORT + 20 * len(self.ports), self.everybody
         program = sys.executable, "-m", "promises.harness.relay"
-        self.spawn(f"relay-{name}", *program, first, PORT, max(nodes) + 1)
+        seed = [self.random.getrandbits(32)] if self.has_uneven_relays else []
+        self.spawn(f"relay-{name}", *program, first, PORT, max(nodes) + 1, *seed)
         self.copies.append(self.cluster_with_ports(name, {node: first + node for node in nodes}))
         return self.copies[-1]
 

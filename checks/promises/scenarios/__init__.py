@@ -31,6 +31,7 @@ from promises.scenarios import (
     operators,
     ordeals,
     pace,
+    parking,
     releases,
     retired_keys,
     seats,
@@ -57,6 +58,7 @@ _HEAVY = _named(failover.hung_home, failover.dead_home, failover.restart, folder
 _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
     *(seats.resizes, times.wrong_clocks, times.time_at_mirrors, seats.locked_leavers),
+    *(parking.parked_amid_lost_disks, parking.parked_amid_charters),
     *(members.new_members, members.new_keys, members.mirrors_and_members, members.sleepers),
     *(members.former_keys, members.expulsion, members.new_payers, members.chartered_mirrors),
     *(members.seats_of_seven, members.bad_charters, pace.thin_link, pace.bad_batches),
