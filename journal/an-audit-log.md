@@ -21,7 +21,10 @@ and four cores for the gateway. **The machine of 32 cores had a load of 90 to 41
 | 1 MiB | on | 43,216; 53,548; 56,739 | 15.2; 15.9; 15.2 |
 | 1 MiB | off | 85,711; 79,703; 84,758; 83,577 | 11.2; 12.4; 12.3; 12.5 |
 | 4 MiB | on | 64,553; 74,093; 79,513; 69,117 | 14.5; 12.5; 13.9; 15.7 |
+| 1 MiB, at a load of 95 | off | 96,206; 97,219 | 12.1; 12.8 |
+| 4 MiB, at a load of 95 | on | 89,365; 89,403 | 14.9; 14.6 |
 
 The log takes 2 to 3.5 µs and 500 bytes a payment, none of it on the payer's thread. In the first three pairs the median rate fell by 25%, which is more than four cores explain.
 The likely cause is that a stream's 1 MiB of unaccepted requests, about 3,700 payments, now wait for a sync. So a stream gets 4 MiB with the log on, and in the next four pairs the median fell by 15%.
-The load had fallen meanwhile, so that gain is not proven. Whether 100,000 a second hold with the log on a quiet machine has yet to be measured.
+The load had fallen meanwhile, so that gain is not proven. In the last two pairs the rate fell by 8%, and the median wait rose from 705 and 81 ms to 917 and 412 ms.
+Whether 100,000 a second hold with the log on a quiet machine has yet to be measured.
