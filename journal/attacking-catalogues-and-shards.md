@@ -17,6 +17,7 @@ With 61 MB of payments and no load, the archive had 94 MB, then 163 MB after 24 
 The existing test removed the last shard of a mirror that had no budget, so that mirror archived nothing.
 
 A read that finds a leaf alone now looks for the batch too. The first two versions of the test passed without this fix: their segments held one slot, so each repair replaced the pack of its leaf.
+On real processes, the archive of a like run now stays at 45 MB for 56 MB of payments, and the search ends.
 
 ### An outage of the bucket let repairs crowd out new batches
 
@@ -52,6 +53,7 @@ Eighteen cases of `checks/promises` about storage, power cuts and mirrors ran wi
 
 The cases `mirrors`, `dead-mirrors`, `lying-mirrors`, `miscoded-for-mirrors` and `hiding-mirrors` also ran with two shards for each mirror, in a copy of the check, with the seed 3464176082. In `mirrors`, each shard took all the faults of a mirror on its own schedule.
 `hiding-mirrors` broke at first: its proxy left the true root in an unjoined page, so the payee got the true proof, refused the false attestations, and could prove nobody faulty. With a proxy that takes the root out as well, it held, and so did the others.
+After the fixes, `mirrors` and `miscoded-for-mirrors` held with shards again, with the seed 1200551837.
 
 ## What was not tried
 
