@@ -193,6 +193,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [stalled-beyond-f](stalled-beyond-f.md) | A restoration stalled after a lie and a lost disk among four. Counting the chunks showed that fewer than k were left. |
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
+| [attacking-parking](attacking-parking.md) | Real processes parked and hedged batches amid lost disks, charters and shards, and broke no promise. Small chunk stores need a room that the charter states. |
 
 ## An unreleased build
 
