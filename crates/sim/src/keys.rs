@@ -6,6 +6,7 @@
 //! spoils an aggregate without saying whose it was. None of this is cryptography: it need only
 //! hold against the liars of this crate.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -19,6 +20,17 @@ use tidelog_core::{
 };
 
 use crate::Shape;
+
+thread_local! {
+    /// The pairings that real keys would have needed for the aggregates that the model has checked.
+    static PAIRINGS: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Does `work`, and also returns how many pairings its modelled checks stand for.
+pub(crate) fn counting_pairings<T>(work: impl FnOnce() -> T) -> (T, u32) {
+    PAIRINGS.set(0);
+    (work(), PAIRINGS.get())
+}
 
 /// Which signatures a cluster uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,6 +242,8 @@ impl Verifier for Model {
     }
 
     fn verify_aggregates(&self, claims: &[(Statement, &Aggregate)]) -> bool {
+        PAIRINGS
+            .set(PAIRINGS.get().wrapping_add(claims.len() as u32 + u32::from(!claims.is_empty())));
         claims.iter().all(|(statement, Aggregate { signers, signature })| {
             let subject = self.subject(Kind::Vote, statement);
             let sum = signers.iter().map(|id| self.tag(id, subject)).fold(0, u64::wrapping_add);

@@ -35,6 +35,7 @@ mod cluster;
 mod counting;
 mod keys;
 pub mod lies;
+mod machines;
 mod network;
 mod parked;
 mod payers;
@@ -55,6 +56,7 @@ pub use chaos::{
 };
 pub use cluster::{Cluster, Cut, EarlierRelease, Scatterer};
 pub use keys::Signatures;
+pub use machines::Machine;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
 pub use scheduler::Foresight;

@@ -11,6 +11,7 @@ use tidelog_store::{Archive, Disk, FolderArchive, MemoryDisk};
 use super::Cluster;
 use crate::keys::Keys;
 use crate::lies::Lie;
+use crate::machines::{Load, Machine};
 use crate::network::Fate;
 use crate::scheduler::Scheduler;
 use crate::{Conditions, Foresight, Packet};
@@ -60,6 +61,20 @@ impl Cluster {
     /// Lets offered chunks reach a validator at this rate only, until [`Self::release`].
     pub fn throttle(&mut self, id: u16, bytes_per_s: f64) -> &mut Self {
         self.world.network.throttles.insert(id.into(), (bytes_per_s, Duration::ZERO));
+        self.world.report_links();
+        self
+    }
+
+    /// Puts a validator on a `machine`. Nobody knows its link until [`Self::report_links`].
+    pub fn set_machine(&mut self, id: u16, machine: Machine) -> &mut Self {
+        let network = &mut self.world.network;
+        network.loads.entry(id.into()).or_insert(Load::new(machine)).machine = machine;
+        network.throttles.entry(id.into()).or_default().0 = machine.bytes_per_s;
+        self
+    }
+
+    /// Tells all validators of all links, as their meshes would once those have been tested.
+    pub fn report_links(&mut self) -> &mut Self {
         self.world.report_links();
         self
     }

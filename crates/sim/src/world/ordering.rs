@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use tidelog_core::{Peer, chunk_size};
 use tidelog_node::ordering::stage;
+use tidelog_protocol::wire::{DispersalMessage, Message};
 use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, retrieval};
 use tidelog_store::{Commit, Error};
 
 use super::host::{Host, Process};
 use super::mirror_wires::MirrorPayload;
 use super::{Turn, World};
+use crate::keys::counting_pairings;
 use crate::network::HostId;
 
 /// How often a commit is tried while the chunk store is full, and how many times in all.
@@ -26,7 +28,14 @@ impl World {
             return;
         };
         woken_at.get_or_insert(self.audit.clocks.true_time());
-        orderer.handle(self.now - *started, input);
+        let is_offer = matches!(
+            input,
+            Input::Message { message: Message::Dispersal(DispersalMessage::Offer(_)), .. }
+        );
+        let ((), pairings) = counting_pairings(|| orderer.handle(self.now - *started, input));
+        if let Some(load) = self.network.loads.get_mut(&host) {
+            load.on_message(is_offer, pairings);
+        }
         if orderer_alarm.wake() {
             let soon = self.soon();
             self.give_turn(soon, host, Turn::PollOrderer);
@@ -34,6 +43,14 @@ impl World {
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
+        if let Some(load) = self.network.loads.get_mut(&host).filter(|it| it.busy_until > self.now)
+        {
+            let (at, is_due) = (load.busy_until, std::mem::replace(&mut load.has_poll_due, true));
+            if !is_due {
+                self.give_turn(at, host, Turn::PollOrderer);
+            }
+            return;
+        }
         let Host { process: Some(process), harmed, misbehaviour, .. } = &mut self.hosts[host]
         else {
             return;
@@ -43,7 +60,10 @@ impl World {
         else {
             return;
         };
-        let mut step = orderer.poll(self.now - *started);
+        let (mut step, pairings) = counting_pairings(|| orderer.poll(self.now - *started));
+        if let Some(load) = self.network.loads.get_mut(&host) {
+            load.on_poll(self.now, pairings);
+        }
         let since = process.woken_at.take().unwrap_or(self.audit.clocks.true_time());
         for event in step.events.iter().filter(|_| misbehaviour.is_none()) {
             if let Event::Block(full) = event {

@@ -144,9 +144,10 @@ impl World {
             |host| self.network.throttles.get(&host).map(|(bytes_per_s, _)| *bytes_per_s);
         let downlinks: Vec<_> = (0..self.shape.n).map(throttle).collect();
         for host in 0..self.hosts.len() {
+            let rate = self.network.loads.get(&host).map_or(25e6, |it| it.machine.bytes_per_s);
             self.tell_orderer(
                 host,
-                Input::Bandwidth { uplink: 25e6, downlink: 25e6, downlinks: downlinks.clone() },
+                Input::Bandwidth { uplink: rate, downlink: rate, downlinks: downlinks.clone() },
             );
         }
     }
