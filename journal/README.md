@@ -176,6 +176,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [checking-protocol-5](checking-protocol-5.md) | What a client can prove about the log's time, and how the lab judges late payments without a receipt for each. |
 | [real-gateways-in-the-lab](real-gateways-in-the-lab.md) | Each paying client is a real gateway with an account, and the checker holds every key against the batches that count. |
 | [where-bytes-and-time-go](where-bytes-and-time-go.md) | Totals come from outside the validator and parts from inside, so that what is not counted shows as a rest. |
+| [agreement-under-load](agreement-under-load.md) | With batches in all lanes, the leader spent its time on certificates that nobody needed, and then lost the lead for being busy. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase and against the limit that distance sets. |
 | [what-the-proofs-found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
 | [an-independent-review](an-independent-review.md) | What a reader who played the liar found, and how each hole was closed. |

@@ -27,7 +27,10 @@ from statistics import mean
 from typing import Any
 
 Json = dict[str, Any]
-STEP = re.compile(r"(\S+) DEBUG (sent offer|got vote|block|retrieved|sent proposal) (.*)")
+STEP = re.compile(
+    r"(\S+) DEBUG (sent (?:offer|proposal|lock|commit|cut|view-change)"
+    r"|got (?:vote|want-cut)|block|retrieved|proposing) (.*)"
+)
 # A smaller chunk is of a batch with no payments.
 LEAST_CHUNK = 100
 
@@ -35,7 +38,9 @@ LEAST_CHUNK = 100
 def condense(log: Path) -> Json:
     """The moments, in Unix milliseconds, that the table needs of one node."""
     batches: Json = {}
-    steps: Json = {"batches": batches, "blocks": {}, "retrieved": [], "led": []}
+    # The views that it has led, each under its instance and number.
+    views: Json = {}
+    steps: Json = {"batches": batches, "blocks": {}, "retrieved": [], "led": [], "views": views}
     lane = log.stem.removeprefix("node-") + ":"
     for line in filter(None, map(STEP.match, log.open(errors="replace"))):
         at, words = round(datetime.fromisoformat(line[1]).timestamp() * 1e3), line[3].split()
@@ -52,6 +57,15 @@ def condense(log: Path) -> Json:
                 steps["retrieved"].append([int(words[0]), at])
             case "sent proposal":
                 steps["led"].append(at)
+            case "proposing":
+                lanes = {"early": int(words[2]), "claimed": int(words[3])}
+                views[":".join(words[:2])] = {"at": at, **lanes}
+            case "got want-cut" | "sent cut" if view := views.get(":".join(words[:2])):
+                view[line[2]] = view.get(line[2], 0) + 1
+            case "sent lock" | "sent commit" | "sent view-change" if view := views.get(
+                ":".join(words[:2])
+            ):
+                view.setdefault(line[2], at - view["at"])
     return steps
 
 

@@ -13,7 +13,7 @@ use super::view_changes::ViewChanges;
 use super::voter::Voter;
 use crate::backoff::Backoff;
 use crate::context::Context;
-use crate::dispersal::Lanes;
+use crate::dispersal::{Certified, Claims, Lanes};
 use crate::wire::{
     AgreementMessage, Cut, ElectedCertificate, Leaders, OwnProposal, Proposal, QuorumCertificate,
     Record, Round, ViewChange, ViewChangeCertificate, ViewMessage, ViewState,
@@ -81,7 +81,7 @@ impl Instance {
             records.restore(record);
             match record {
                 Record::Proposal(own) if own.ballot.view == view => {
-                    current.proposer = Some(Proposer::new(cx, own.clone()))
+                    current.proposer = Some(Proposer::new(cx, own.clone(), Vec::new()))
                 }
                 Record::LockVote(ballot, _) if ballot.view == view => {
                     current.voter.note_lock_vote(ballot)
@@ -286,7 +286,7 @@ impl Instance {
                 voter.on_full_cut(cx, lanes, records, from, (cut, certificates));
             }
             (LockCertificate(it), _) if voting => voter.on_lock_certificate(cx, it),
-            (ViewMessage::WantCut(lanes), Some(own)) => own.on_want_cut(cx, from, &lanes),
+            (ViewMessage::WantCut(asked), Some(own)) => own.on_want_cut(cx, lanes, from, &asked),
             (ViewMessage::LockVote(vote), Some(own)) => own.on_lock_vote(cx, from, vote),
             (ViewMessage::CommitVote(vote), Some(own)) => own.on_commit_vote(cx, from, vote),
             (CommitCertificate(commit), _) => election.on_commit_certificate(cx, commit),
@@ -396,17 +396,17 @@ impl Instance {
     }
 
     /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
-    /// the `early` lanes, with a `leader` to follow. A leader that doubts its clock has no fresh
+    /// the `early` lanes, with a `leader` to follow. `which` says what claims to verify first. A leader that doubts its clock has no fresh
     /// cut to offer, and leaves its view, which makes everybody leave it (rule T4).
     pub fn propose(
         &mut self,
         cx: &mut Context,
         lanes: &mut Lanes,
-        early: &ValidatorSet,
+        (early, which): (&ValidatorSet, Claims),
         leader: ValidatorId,
     ) {
         assert!(self.may_propose(cx), "a proposer has one proposal in a view (rule A2)");
-        let everyone = cx.env.everyone();
+        let (everyone, mut claimed) = (cx.env.everyone(), Vec::new());
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
@@ -415,18 +415,21 @@ impl Instance {
                     (Some(_), Some(timestamp)) => timestamp,
                     (Some(_), None) => return self.leave_view(cx, true),
                 };
-                let (certified, certificates) = lanes.certified(cx, &everyone);
-                let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
+                let Certified { tips: certified, certificates, unverified } =
+                    lanes.certified(cx, &everyone, which);
+                claimed.extend(certified.iter().filter(|tip| unverified.contains(tip.lane)));
+                let early = early.iter().filter_map(|lane| Some(lanes.uncertified(lane).last()?.0));
                 let tips: BTreeMap<_, _> =
                     certified.into_iter().chain(early).map(|tip| (tip.lane, tip)).collect();
                 let cut = Cut { tips: tips.into_values().collect(), leader, timestamp };
                 (cut.digest(), Some((cut, certificates)))
             }
         };
-        tracing::debug!(instance = %self.number, view = %self.view(), "proposing");
+        let (number, view) = (self.number.0, self.view().0);
+        tracing::debug!(target: "steps", "proposing {number} {view} {} {}", early.len(), claimed.len());
         let proposal = OwnProposal { ballot: self.ballot(cx.me(), cut), fresh };
         self.records.add(cx, &Record::Proposal(proposal.clone()));
-        let proposer = self.current.proposer.insert(Proposer::new(cx, proposal));
+        let proposer = self.current.proposer.insert(Proposer::new(cx, proposal, claimed));
         proposer.send_latest(cx, &everyone, &self.state.new_view);
     }
 

@@ -18,6 +18,10 @@ pub(super) struct Proposer {
     pub proposal: OwnProposal,
     /// The tips that it has proposed without their certificates (rule V5).
     early: Vec<Tip>,
+    /// Those whose certificates it had, and has not verified.
+    claimed: Vec<Tip>,
+    /// The lanes of which the proposal therefore does not hold all certificates.
+    unverified: ValidatorSet,
     proposed_at: Duration,
     lock_votes: Tally,
     lock_certificate: Option<QuorumCertificate>,
@@ -26,10 +30,12 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(cx: &Context, proposal: OwnProposal) -> Self {
-        let fresh = proposal.fresh.iter();
+    pub fn new(cx: &Context, proposal: OwnProposal, claimed: Vec<Tip>) -> Self {
+        let unproven = proposal.fresh.iter().flat_map(|(cut, shown)| uncertified(&cut.tips, shown));
         Self {
-            early: fresh.flat_map(|(cut, shown)| uncertified(&cut.tips, shown)).collect(),
+            early: unproven.filter(|tip| !claimed.contains(tip)).collect(),
+            unverified: lanes_of(&claimed),
+            claimed,
             proposed_at: cx.now(),
             lock_votes: Tally::new(Statement::Lock(proposal.ballot)),
             commit_votes: Tally::new(Statement::Commit(proposal.ballot)),
@@ -39,15 +45,19 @@ impl Proposer {
         }
     }
 
-    /// Since when a proposal with early tips has been waiting for its lock votes.
+    /// Since when a proposal with tips that it cannot prove has been waiting for its lock votes.
     pub fn early_since(&self) -> Option<Duration> {
-        (self.lock_certificate.is_none() && !self.early.is_empty()).then_some(self.proposed_at)
+        let is_proven = self.early.is_empty() && self.claimed.is_empty();
+        (self.lock_certificate.is_none() && !is_proven).then_some(self.proposed_at)
     }
 
     /// Once all its early tips have certificates, sends those to the validators that have not voted.
+    /// A tip whose claim proves false counts as an early one.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+        let claimed = std::mem::take(&mut self.claimed);
+        self.early.extend(uncertified(&claimed, &lanes.certificates(cx, &lanes_of(&claimed))));
         self.early.retain(|tip| !lanes.is_ordered(tip));
-        let (_, certificates) = lanes.certified(cx, &self.early_lanes());
+        let certificates = lanes.certificates(cx, &lanes_of(&self.early));
         if uncertified(&self.early, &certificates).next().is_none() {
             self.early.clear();
             let to = self.lock_votes.missing(&cx.env.everyone());
@@ -55,10 +65,6 @@ impl Proposer {
                 cx.forward(to.clone(), certificate);
             }
         }
-    }
-
-    fn early_lanes(&self) -> ValidatorSet {
-        self.early.iter().map(|tip| tip.lane).collect()
     }
 
     fn message(&self, body: ViewMessage) -> AgreementMessage {
@@ -90,14 +96,28 @@ impl Proposer {
         cx.send_to(to, self.message(body));
     }
 
-    pub fn on_want_cut(&self, cx: &mut Context, voter: ValidatorId, lanes: &ValidatorSet) {
-        let Some((cut, certificates)) = &self.proposal.fresh else { return };
+    pub fn on_want_cut(
+        &self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        voter: ValidatorId,
+        asked: &ValidatorSet,
+    ) {
+        let Some((cut, stored)) = &self.proposal.fresh else { return };
         // For an early tip it has nothing to show, and the voter's chunk is most likely on its way.
-        let early = self.early_lanes();
-        let can_help = lanes.is_empty() || lanes.iter().any(|lane| !early.contains(lane));
+        let early = lanes_of(&self.early);
+        let can_help = asked.is_empty() || asked.iter().any(|lane| !early.contains(lane));
         if can_help && cx.may_answer(voter, 1) {
-            let asked = certificates.iter().filter(|it| lanes.contains(it.header.lane));
-            cx.answer(voter, self.message(ViewMessage::Cut(cut.clone(), asked.cloned().collect())));
+            // Most questions never come, so a claim is verified only now.
+            let unverified = self.unverified.iter().filter(|lane| asked.contains(*lane)).collect();
+            let mut late = lanes.certificates(cx, &unverified);
+            late.retain(|it| {
+                cut.tips.iter().any(|tip| tip.lane == it.header.lane && tip.id() >= it.header.id())
+            });
+            let stored = stored.iter().filter(|it| asked.contains(it.header.lane));
+            let mut shown = Vec::from_iter(stored.filter(|it| !late.contains(it)).cloned());
+            shown.append(&mut late);
+            cx.answer(voter, self.message(ViewMessage::Cut(cut.clone(), shown)));
         }
     }
 
@@ -120,6 +140,10 @@ impl Proposer {
             }
         }
     }
+}
+
+fn lanes_of(tips: &[Tip]) -> ValidatorSet {
+    tips.iter().map(|tip| tip.lane).collect()
 }
 
 fn uncertified(

@@ -13,7 +13,7 @@ use super::instance::Instance;
 use super::leaders::leaders;
 use super::relay::Routes;
 use crate::context::Context;
-use crate::dispersal::Lanes;
+use crate::dispersal::{Claims, Lanes};
 use crate::wire::{
     AgreementMessage, Complaint, Cut, Decision, ElectedCertificate, Leaders, Record, ViewMessage,
 };
@@ -194,10 +194,10 @@ impl Agreement {
         cx: &mut Context,
         lanes: &mut Lanes,
         number: BlockNumber,
-        early: &ValidatorSet,
+        trust: (&ValidatorSet, Claims),
         leader: ValidatorId,
     ) {
-        self.instance(cx, number).propose(cx, lanes, early, leader);
+        self.instance(cx, number).propose(cx, lanes, trust, leader);
     }
 
     /// Whether a lock vote of this validator waits for a chunk or a certificate.

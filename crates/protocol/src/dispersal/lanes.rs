@@ -31,6 +31,23 @@ pub(crate) struct Lanes {
     verified_at: u64,
 }
 
+/// Which of the owners' unverified certificates to verify.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Claims {
+    All,
+    /// Those of the batches that it has not voted for, without which it cannot vouch (rule L5).
+    Needed,
+}
+
+/// How far some lanes have certificates.
+pub(crate) struct Certified {
+    pub tips: Vec<Tip>,
+    /// Those on the way to the tips that have been verified.
+    pub certificates: Vec<AvailabilityCertificate>,
+    /// The lanes that have others.
+    pub unverified: ValidatorSet,
+}
+
 struct Lane {
     voter: Voter,
     certificates: Certificates,
@@ -230,8 +247,8 @@ impl Lanes {
 
     /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.
     /// Ticks are left out. Nobody waits for one, and an idle lane's link may have become slow since its last.
-    /// They end before a leaver's piece, which may have expired.
-    pub fn uncertified(&self, lane: ValidatorId) -> impl Iterator<Item = Tip> {
+    /// They end before a leaver's piece, which may have expired. Each comes with its length.
+    pub fn uncertified(&self, lane: ValidatorId) -> impl Iterator<Item = (Tip, u32)> {
         let voter = &self.lanes[lane.index()].voter;
         let child = move |parent: &Tip| {
             let id = BatchId { height: parent.height.next(), ..parent.id() };
@@ -241,33 +258,55 @@ impl Lanes {
         };
         let first = child(self.claim(lane).unwrap_or(&voter.ordered));
         let batches = std::iter::successors(first, move |(parent, _)| child(parent));
-        batches.filter(|(_, header)| header.beat().is_none()).map(|(tip, _)| *tip)
+        batches
+            .filter(|(_, header)| header.beat().is_none())
+            .map(|(tip, header)| (*tip, header.length))
     }
 
-    /// Verifies the claims that have come, if they are enough to share the work. A proposer would
-    /// otherwise have to verify them all just when its proposal is due.
-    pub fn verify_ahead(&mut self, cx: &mut Context) {
+    /// Verifies the claims that have come, if they are enough to share the work. A proposer or a
+    /// voter would otherwise have to verify them all just when a block waits for it.
+    pub fn verify_ahead(&mut self, cx: &mut Context, which: Claims) {
         if self.version >= self.verified_at + VERIFY_AFTER {
             self.verified_at = self.version;
-            self.verify_chains(cx, &cx.env.everyone());
+            self.verify_chains(cx, &cx.env.everyone(), which);
         }
     }
 
-    fn verify_chains(&mut self, cx: &mut Context, lanes: &ValidatorSet) {
-        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
-        self.verify_claims(cx, chains.map(|held| held.tip).collect());
+    fn chains(&self, lanes: &ValidatorSet) -> impl Iterator<Item = &Held> {
+        lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain())
     }
 
-    /// How far each of `lanes` is truly certified, and the certificates that prove it.
+    fn verify_chains(&mut self, cx: &mut Context, lanes: &ValidatorSet, which: Claims) {
+        let has_vote = |tip: &Tip| {
+            self.lanes[tip.lane.index()].voter.voted(tip.id()).is_some_and(|it| it.0 == tip)
+        };
+        let tips = self.chains(lanes).map(|held| held.tip);
+        self.verify_claims(cx, tips.filter(|it| which == Claims::All || !has_vote(it)).collect());
+    }
+
+    /// How far each of `lanes` is certified, once `which` claims have been verified.
     pub fn certified(
         &mut self,
         cx: &mut Context,
         lanes: &ValidatorSet,
-    ) -> (Vec<Tip>, Vec<AvailabilityCertificate>) {
-        self.verify_chains(cx, lanes);
-        let chains = lanes.iter().flat_map(|lane| self.lanes[lane.index()].certificates.chain());
-        let tips = lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect();
-        (tips, chains.map(|held| held.certificate.clone()).collect())
+        which: Claims,
+    ) -> Certified {
+        self.verify_chains(cx, lanes, which);
+        let (verified, claims): (Vec<_>, Vec<_>) = self.chains(lanes).partition(|it| it.verified);
+        Certified {
+            tips: lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect(),
+            certificates: verified.iter().map(|held| held.certificate.clone()).collect(),
+            unverified: claims.iter().map(|held| held.tip.lane).collect(),
+        }
+    }
+
+    /// The certificates that prove how far each of `lanes` is truly certified.
+    pub fn certificates(
+        &mut self,
+        cx: &mut Context,
+        lanes: &ValidatorSet,
+    ) -> Vec<AvailabilityCertificate> {
+        self.certified(cx, lanes, Claims::All).certificates
     }
 
     /// The lanes in which it cannot vouch for every batch between its ordered tip and the one in

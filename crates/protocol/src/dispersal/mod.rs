@@ -20,6 +20,6 @@ mod vote_limiter;
 mod voter;
 
 pub(crate) use disperser::Disperser;
-pub(crate) use lanes::Lanes;
+pub(crate) use lanes::{Certified, Claims, Lanes};
 pub(crate) use owner::{Launch, Owner};
 pub(crate) use voter::largest_carried;

@@ -5,9 +5,9 @@ use tidelog_core::{BlockNumber, ValidatorSet, View};
 
 use crate::agreement::{Agreement, Routes};
 use crate::context::Context;
-use crate::dispersal::Lanes;
+use crate::dispersal::{Claims, Lanes};
 use crate::ledger::Ledger;
-use crate::policy::{OpenView, Policy};
+use crate::policy::{OpenView, Policy, Uncertified};
 use crate::wire::LinkMessage;
 
 pub(super) struct Views<'a> {
@@ -35,7 +35,7 @@ impl Views<'_> {
             }
             self.propose();
             if !self.agreement.retry_early(self.cx, self.lanes) {
-                return;
+                return self.verify_ahead();
             }
         }
     }
@@ -65,7 +65,7 @@ impl Views<'_> {
         for leader in ValidatorSet::from_iter(at_work.filter(|it| *it != cx.me())).iter() {
             let late = policy.lanes_to_forward(&mut cx.env, leader);
             if !late.is_empty() {
-                for certificate in lanes.certified(cx, &late).1 {
+                for certificate in lanes.certificates(cx, &late) {
                     cx.forward([leader].into_iter().collect(), certificate);
                 }
             }
@@ -79,8 +79,37 @@ impl Views<'_> {
         if !cx.rules().has_leader(View(0)) {
             return ValidatorSet::default();
         }
-        let lowest = cx.thresholds().validators().filter_map(|it| lanes.uncertified(it).next());
-        policy.early_lanes(&cx.env, &Vec::from_iter(lowest))
+        let uncertified = cx.thresholds().validators().filter_map(|lane| {
+            let mut batches = lanes.uncertified(lane);
+            let (lowest, length) = batches.next()?;
+            let all = batches.map(|it| u64::from(it.1)).sum::<u64>() + u64::from(length);
+            Some(Uncertified { lowest, bytes: (length, all) })
+        });
+        policy.early_lanes(&cx.env, &Vec::from_iter(uncertified))
+    }
+
+    /// The claims that a proposer in `view` must verify.
+    fn claims_in(cx: &Context, policy: &Policy, view: View) -> Claims {
+        let may_trust = view == View(0) && cx.rules().has_leader(view);
+        if may_trust && policy.trusts_claims(&cx.env) { Claims::Needed } else { Claims::All }
+    }
+
+    /// Verifies the claims that its next proposal or vote will rest on.
+    fn verify_ahead(&mut self) {
+        let Self { cx, policy, lanes, agreement, .. } = self;
+        let needs_all = |number: BlockNumber| {
+            let (view, leader) = agreement.view(cx, number);
+            let is_next = view == View(0) && agreement.leaders()[&number][1] == cx.me();
+            (leader.is_none_or(|it| it == cx.me())
+                && Self::claims_in(cx, policy, view) == Claims::All)
+                || (is_next && policy.expects_view_change(&cx.env))
+        };
+        let which = if agreement.undecided().into_iter().any(needs_all) {
+            Claims::All
+        } else {
+            Claims::Needed
+        };
+        lanes.verify_ahead(cx, which);
     }
 
     /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
@@ -104,16 +133,15 @@ impl Views<'_> {
             };
             let early = if view == View(0) { &early } else { &none };
             let has_news = || {
-                let early = early.iter().filter_map(|lane| lanes.uncertified(lane).last());
+                let early = early.iter().filter_map(|lane| Some(lanes.uncertified(lane).last()?.0));
                 let mut tips = lanes.claimed().copied().chain(early);
                 begun || !tips.all(|tip| agreement.has_proposed(&tip))
             };
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
                 let incumbents = agreement.leaders().values().map(|it| it[0]).collect();
                 let leader = policy.nominate(&cx.env, view, &incumbents);
-                agreement.propose(cx, lanes, number, early, leader);
-            } else {
-                lanes.verify_ahead(cx);
+                let which = Self::claims_in(cx, policy, view);
+                agreement.propose(cx, lanes, number, (early, which), leader);
             }
         }
     }

@@ -14,7 +14,7 @@ use super::batch_limit::BatchLimit;
 use super::batch_timer::{BatchTimer, shortest_interval};
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
-use super::early_tips::EarlyTips;
+use super::early_tips::{EarlyTips, Uncertified};
 use super::hidden_decisions::HiddenDecisions;
 use super::leader_election::LeaderElection;
 use super::links::Links;
@@ -305,10 +305,22 @@ impl Policy {
         self.view_timer.may_start(env, view)
     }
 
-    /// The lanes that a leader may propose beyond their certificates. `uncertified` has the lowest
-    /// such batch of each lane, by rising lane.
-    pub fn early_lanes(&mut self, env: &Env, uncertified: &[Tip]) -> ValidatorSet {
+    /// The lanes that a leader may propose beyond their certificates. `uncertified` goes by rising
+    /// lane.
+    pub fn early_lanes(&mut self, env: &Env, uncertified: &[Uncertified]) -> ValidatorSet {
         self.early_tips.lanes(env, uncertified, self.view_timer.timeout(env, &self.links))
+    }
+
+    /// Whether the first leader of an instance need not verify the certificates of batches that it
+    /// has voted for.
+    pub fn trusts_claims(&self, env: &Env) -> bool {
+        self.early_tips.trusts_claims(env)
+    }
+
+    /// Whether the first leader is so late that the next should get ready.
+    pub fn expects_view_change(&self, env: &Env) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.unordered.waited_since().is_some_and(|since| env.now >= since + timeout * 2 / 3)
     }
 
     /// Whether a proposal with early tips, which has lacked lock votes `since` then, needs help.

@@ -17,7 +17,7 @@ use tidelog_core::{BlockNumber, ValidatorId, ValidatorSet};
 
 use super::ban::Ban;
 use super::links::Links;
-use super::parameters::ordering::views::{CALM, MARGIN, MEMORY};
+use super::parameters::ordering::views::{CALM, DOUBT, MARGIN, MEMORY};
 use crate::env::Env;
 use crate::wire::QuorumCertificate;
 
@@ -33,6 +33,8 @@ pub(super) struct LeaderElection {
     wary_until: Duration,
     /// The newest of the last W blocks that this validator proposed, and whose votes decided it.
     voters: Option<(BlockNumber, ValidatorSet)>,
+    /// Since when its proposals have found no present leader placed well enough, and whom the last named.
+    successor: Option<(Duration, ValidatorId)>,
 }
 
 impl LeaderElection {
@@ -45,6 +47,7 @@ impl LeaderElection {
             late: None,
             wary_until: Duration::ZERO,
             voters: None,
+            successor: None,
         }
     }
 
@@ -96,7 +99,10 @@ impl LeaderElection {
     ///
     /// A newcomer must be within half the margin, or it would soon be out of it with a leader's load.
     /// It is not simply the best, whom liars can choose by their reports.
-    pub fn nominate(&self, env: &Env, links: &Links, incumbents: &ValidatorSet) -> ValidatorId {
+    ///
+    /// A leader's own load makes it seem farther than an idle peer. So it stays for a while unless it is much
+    /// farther, and then names the same successor each time.
+    pub fn nominate(&mut self, env: &Env, links: &Links, incumbents: &ValidatorSet) -> ValidatorId {
         let has_voted = |id| self.voters.as_ref().is_none_or(|(_, voters)| voters.contains(id));
         let is_eligible = |id: &ValidatorId| {
             *id == env.me || (has_voted(*id) && !self.is_banned(env, *id) && env.listens_to(*id))
@@ -114,7 +120,20 @@ impl LeaderElection {
             candidates.iter().filter(move |it| it.1 <= limit).map(|it| it.0)
         };
         let stays = |id: &_| if is_wary { *id == env.me } else { incumbents.contains(*id) };
-        within(1).filter(stays).min().or_else(|| within(2).next()).unwrap_or(env.me)
+        if let Some(present) = within(1).filter(stays).min() {
+            self.successor = None;
+            return present;
+        }
+        let (since, last) = self.successor.unwrap_or((env.now, env.me));
+        let is_near = |it: &(ValidatorId, Duration)| it.0 == env.me && it.1 <= enough * 3 / 2;
+        let named = match env.now < since + DOUBT && candidates.iter().any(is_near) && !is_wary {
+            true => env.me,
+            false => {
+                within(1).find(|id| *id == last).or_else(|| within(2).next()).unwrap_or(env.me)
+            }
+        };
+        self.successor = Some((since, named));
+        named
     }
 }
 

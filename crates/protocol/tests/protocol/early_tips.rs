@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tidelog_core::{Header, Height};
-use tidelog_protocol::wire::{Cut, DispersalMessage, Message, ViewMessage};
+use tidelog_protocol::wire::{
+    AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
+};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -91,4 +93,41 @@ fn without_the_certificate_of_that_very_tip_it_withdraws_and_pauses_for_longer()
     };
     assert!(!is_early_after(5 * SECOND, 3) && !is_early_after(INSTANT, 4));
     assert!(is_early_after(5 * SECOND, 5));
+}
+
+/// It has voted for a batch of a lane that is not prompt, and has proposed it on its owner's claim.
+fn proposing_on(claim: impl Fn(Header) -> AvailabilityCertificate) -> (Solo, Header) {
+    let (mut solo, lane) = leader(TIMEOUT / 3);
+    assert_eq!(proposed(&offer(&mut solo, lane[2])), None);
+    let answers = solo.tell(2, DispersalMessage::Certified(claim(lane[2])));
+    assert_eq!(proposed(&answers), Some(Height(3)));
+    (solo, lane[2])
+}
+
+#[test]
+fn a_claim_that_it_has_proposed_is_shown_to_a_voter_that_asks_and_is_not_withdrawn() {
+    let (mut solo, header) = proposing_on(certificate);
+    let answers = solo.say_in(3, 1, ViewMessage::WantCut(set(&[2])));
+    let shown = find!(answers.said(), ViewMessage::Cut(_, shown) => shown.clone());
+    assert_eq!(shown, Some(vec![certificate(header)]));
+    assert!(!solo.wait(TIMEOUT * 3 / 4).has_view_change());
+}
+
+#[test]
+fn a_false_claim_is_shown_to_nobody_and_costs_one_withdrawal_and_its_owners_standing() {
+    let false_claim = |header| {
+        let votes = certificate(opening(1, 1)).votes;
+        AvailabilityCertificate { votes, ..certificate(header) }
+    };
+    let (mut solo, _) = proposing_on(false_claim);
+    let answers = solo.say_in(3, 1, ViewMessage::WantCut(set(&[2])));
+    assert!(!any!(answers.said(), ViewMessage::Cut(_, shown) if !shown.is_empty()));
+    assert_eq!(solo.ignored(), vec![2]);
+    assert!(solo.wait(TIMEOUT * 3 / 4).has_view_change());
+
+    let other = chain(3, 1, 1)[0];
+    solo.decide(3, &cut(0), &[]);
+    solo.make_offer(empty_offer(other));
+    let answers = solo.tell(3, DispersalMessage::Certified(false_claim(other)));
+    assert_eq!((proposed(&answers), solo.ignored()), (None, vec![2, 3]));
 }

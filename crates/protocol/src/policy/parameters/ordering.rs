@@ -188,6 +188,10 @@ pub mod views {
     pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
+    /// In bytes a second: any lane is taken to have its batches certified at this rate, which needs 5 Mbps.
+    pub const LEAST_RATE: f64 = 200_000.0;
+    /// What each validator adds to the time of a view change, whose leader must check all certificates.
+    pub const VIEW_CHANGE_EACH: Duration = ms(3);
     /// Votes on batches wait this long for a shared sync, or an eighth of the round trip if that is shorter.
     pub const VOTE_DELAY: Duration = ms(20);
     /// After slow votes, a leader proposes only certified batches for at least and at most this long.
@@ -196,6 +200,8 @@ pub mod views {
     pub const RELAPSE: Duration = ms(5000);
     /// While no quorum is heard, a proposal is given up at this age, which is half of what rule T2 allows.
     pub const STALE_PROPOSAL: Duration = ms(1000);
+    /// A leader that seems less than half as far again as the best stays this long, since its load comes and goes.
+    pub const DOUBT: Duration = ms(4000);
     /// Round trips that differ by less than this and an eighth count as the same.
     pub const MARGIN: Duration = ms(10);
 }
