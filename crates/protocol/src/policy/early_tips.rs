@@ -72,10 +72,11 @@ impl EarlyTips {
         env.reached(since + prompt(timeout)).then(|| self.pause(env)).is_some()
     }
 
-    /// Whether such a proposal has waited about as long as a view change would take.
+    /// Whether such a proposal has waited about as long as a view change would take. That must
+    /// be well before any complaint, since only a withdrawal bans early tips.
     pub fn withdraws(&mut self, env: &mut Env, since: Duration, timeout: Duration) -> bool {
         let view_change = timeout * 2 / 3 + VIEW_CHANGE_EACH * env.thresholds.n as u32;
-        env.reached(since + view_change).then(|| self.on_withdrawn(env)).is_some()
+        env.reached(since + view_change.min(timeout)).then(|| self.on_withdrawn(env)).is_some()
     }
 
     /// Some leader has withdrawn. An owner that can cause this can do it to the next leader too.
