@@ -46,6 +46,11 @@ Unverified certificates alone did harm, perhaps because a late proposal then has
 - *Proposals should be spaced by the time that instances really take.* They did leave in bunches, which by arithmetic costs 22 ms. With that spacing the medians were 605 and 685 ms, against 599 and 681 without, so it was left out.
 - *A lane's rate can fade by a quarter with each batch.* The first version had that, and a p99 of 825 and 869 ms in two calm histories, against 715 and 703 before. Only a late certificate lowers the rate now.
 
+## A gap in the simulator that the new timing showed
+
+In seed 8 of the histories with parking, a validator called a batch parked, and then left by a handover proof without the block that gave the batch its slot. Its client was never answered.
+Our first mend had it drop the batch, and the simulator rightly refused that: a dropped sending must get no slot. The real port ends all streams of batches when its validator leaves, and the simulated one did not. It does now.
+
 ## Not done
 
 - A leader still carries batches and serves downloads like any other validator.

@@ -151,10 +151,13 @@ impl World {
         self.schedule(self.now + LATENCY, Happening::Reply(id.client, Box::new(reply)));
     }
 
-    /// The host of a call that is still open. One whose orderer has gone is broken off.
+    /// The host of a call that is still open. One whose orderer has gone is broken off. So is a stream
+    /// of batches to a validator that has lost its seat, as the real port does.
     fn host_of(&mut self, id: StreamId) -> Option<HostId> {
-        let &Call { host, orderer, .. } = self.calls.get(&id)?;
-        if self.hosts[host].orderers == orderer && self.hosts[host].has_orderer() {
+        let &Call { host, orderer, ref headers, .. } = self.calls.get(&id)?;
+        let has_left = self.hosts[host].epoch.as_ref().is_some_and(|it| it.signer.is_none());
+        let is_served = !(has_left && headers.is_some());
+        if self.hosts[host].orderers == orderer && self.hosts[host].has_orderer() && is_served {
             return Some(host);
         }
         self.fail_call(id);
