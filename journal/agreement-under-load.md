@@ -39,6 +39,30 @@ Unverified certificates alone did harm, perhaps because a late proposal then has
 
 **Where the leader has time to spare, nothing is gained,** as seed 4 shows. **Nor was anything gained on full links.** With `--crowding 1.4 --link-share 0.4 --chunk-bytes 6000 --seconds 8`, seed 2 had 5,886; 996 / 2,625 before and 5,278; 1,004 / 2,882 after. Its start still cost a view.
 
+## On 128 machines
+
+This is one traced run of each scenario, on other machines than before, with 12% stolen at the median. The gateways' choice of carriers and the payee's reads had changed too, so not all differences are due to this page's changes. **Both runs miss their targets.** Payments of 2 KB were not run again.
+
+| `firms-128` | before | after |
+| --- | --- | --- |
+| until saved: the median and the p99, ms | 899 / 1,391 | 823 / **1,423** |
+| first offer to block at the median, once steady | 650 to 680 ms | 555 to 620 ms |
+| a proposal to its commit certificate | about 430 ms | 340 to 400 ms |
+| blocks a second | 9 | 10 to 11 |
+| leaders after the first 8 s | 4 | 1 |
+| first offer to block at the p99, in the first 5 s | 3.8 s | 2.3 s |
+
+The start still ended the first view of four instances, and early tips were then off for 10 s. In the steady state the lock round took 190 to 240 ms and the commit round 150, where an idle cluster took 130 and 115.
+So waiting for early chunks costs about 50 ms, and busy machines about 35 ms in each round. Some 230 ms of a payment's wait lie outside the way from the first offer to the block.
+
+**`drop-128` was worse than [before batches were spread](where-the-time-goes.md):** 1,096 / 2,848 ms in the drop, against 836 / 1,272 on machines with 3% stolen. The traces show the following. The causes are our reading of them, and none has been tested.
+
+| what the traces show | the likely cause, and what to try |
+| --- | --- |
+| Certificates took 350 to 370 ms, against 240 before the drop. Early tips were on in at most 39% of the proposals, and in none for 20 s. A proposal took 330 to 470 ms. | Every quorum needs all 85 fast validators and a thin one. A block so waits for the certificate, its way to the leader, and two rounds. That is about 740 ms, which the run reached only after 40 s. |
+| Thin lanes still carried 13 batches a second 10 s into the drop, and 3.5 after 30 s. Their certificates took 0.8 s at the median and up to 2.2 s, against 0.36 s. The median from offer to block fell from 1,080 to 740 ms as they became fewer. | An account's later batches are parked until such a batch is ordered, so 1 to 4% of the batches delay many more. One carrier for each account had no such coupling. Their lateness probably also keeps early tips paused. Gateways should try a doubtful lane only with a copy of a batch that a good lane has too. |
+| Validator 4 led when its link fell. It then stayed 3.6 s behind, and fast-forwarded every 3 s. Its downlink was full, and dropped another 9 Mbps. The other 42 thin validators had their blocks within 0.14 s of the leader at the median, and three that we looked at used 6 to 7 Mbps. | Certificates and acks grow with the number of busy lanes, and leave a thin link little room. A validator that is behind also asks several peers for decisions and recent blocks on the control connection, which is not paced, and asks again when the answers are late. That would keep its link full. It should have one such request open at a time. Its firm waited 25 s, and should leave such a home. |
+
 ## Wrong guesses
 
 - *Early tips are paused with so many lanes.* In the steady state they were on: a block's newest batch was offered about one instance's time before it.
