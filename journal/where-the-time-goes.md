@@ -84,3 +84,9 @@ What gave way, worst first:
 5. **Two of three mirrors** fell 7 to 9 s behind at 2.3 Gbps.
 
 **The last machines were again the robbed ones.** In `firms-128`, the four that most often voted last had lost 46 to 54% of their processors.
+
+## The third question for many machines
+
+Written before the run. A leader now keeps the checking of certificates off its path and keeps the lead while it is busy, and a payee no longer fetches a late page again while its own link is full. Both mends were made from the traces above, and only models confirm them. Do they close the first three gaps at 128? And what do many carriers and sealing do to the drop, which has the same links as the first table?
+
+The same two questions need the same machines: 155 for `firms-128`, of which 131 then run `drop-128`. `iso-128` is left out, since the simulator shows no gain on full links yet.
