@@ -90,3 +90,45 @@ What gave way, worst first:
 Written before the run. A leader now keeps the checking of certificates off its path and keeps the lead while it is busy, and a payee no longer fetches a late page again while its own link is full. Both mends were made from the traces above, and only models confirm them. Do they close the first three gaps at 128? And what do many carriers and sealing do to the drop, which has the same links as the first table?
 
 The same two questions need the same machines: 155 for `firms-128`, of which 131 then run `drop-128`. `iso-128` is left out, since the simulator shows no gain on full links yet.
+
+### The answer, with those mends
+
+These are one run each, of `firms-128` cut to 50 s and of `drop-128` cut to 95 s. The build is the one of [the busy leader's mends](agreement-under-load.md), before they were rebased. Other tenants took 7 to 12% of the median machine's processors, 36 to 42% of the 90th percentile's, and up to 67%. That is three times as much as in the first table.
+
+| | `firms-128`, 10 to 50 s | `drop-128`, its good day, 10 to 29 s | `drop-128`, 40 to 89 s |
+| --- | --- | --- | --- |
+| **until saved** | **820 / 1,416** | **640 / 936** | **1,096 / 2,848** |
+| the same in the tables above | 896 / 1,384 | 604 / 840 | 836 / 1,272 |
+| the limit | 324 / 453 | about the same | about the same |
+| first offer until half of the machines have voted | 234 / 374 | 227 / 293 | 226 / 372 |
+| until 90% have | 326 / 524 | 356 / 409 | 360 / 514 |
+| until the last has | 582 / 1,072 | 562 / 1,118 | 638 / 3,339 |
+| first offer until half of the machines have the block | 598 / 998 | 476 / 632 | 879 / 1,624 |
+| until 90% have | 624 / 1,036 | 502 / 661 | 915 / 1,683 |
+| until the last has | 790 / 1,714 | 788 / 1,739 | 2,671 / 7,090 |
+| the block until two mirrors have its contents | 58 / 164 | 2,178 / 4,701 | 141 / 1,660 |
+| until all three have | 89 / 481 | 12,356 / 15,728 | 13,555 / 15,595 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 54%, 74% | 47%, 69% | 52%, 70% |
+| cores waiting for the disk | 5%, 6% | 5%, 5% | 4%, 5% |
+| the uplink in use | 15%, 42% | 13%, 26% | 24%, 50% |
+| the downlink in use | 15%, 39% | 9%, 12% | 12%, 67% |
+
+**In `firms-128` the payee is mended.** Its p99 fell from 14,591 to 1,959 ms, behind shards on swinging links. Payments that went into the log twice fell from 2.0% to 0.5%, and one leader served from the eighth second on. The first seconds still cost 3 s, and the median and the p99 still miss their 600 and 1,000 ms.
+
+**The drop is worse than before gateways spread their batches.** From 10 s on, its p99 was 3,951 ms against 1,527, and its longest wait 25 s against 4.6. One run cannot separate three causes: the noisier machines, the 22% that sealing adds to each chunk, and the changes themselves. These things are measured:
+
+- A voter's chunks now take 12 Mbps, which is more than a thin link has.
+- **One thin validator never caught up.** It had been the leader when its link fell. Its control connections then took 6 to 9 of its 10 Mbps, where another thin one's took 1.5 to 3, and it fast-forwarded 16 times. Its firm shares that link, and waited 25 s. Our guess is that it asks twice as many peers for whole decisions each time that an answer is late, and that those answers make the next ones late.
+- That validator was still restoring the chunks that it had skipped when the run ended, so the lab called `all_committed` broken. The run gave it only 15 s to settle, where the file gives 120. Whether it would have finished in those is unknown. All other promises held, and every payment was saved.
+- The other twelve thin firms waited 4.4 to 6.3 s when the links fell, against 3 to 4.6 before, and up to 3.6 s later on.
+- The 280 batches of a second went through 76 to 117 lanes. So even small firms on a good day leave their homes on such machines, and each batch then waits for the slowest earlier one of its account.
+- These mirrors have no shards. Two of them lost 24 and 30% of their processors, and one stayed 15 s behind. The payee was 20 s behind, even while the other two were not. That is not traced.
+
+## What stands in the way
+
+Only the median of a good day on even links is within twice the limit. No thread, disk or link of a typical machine was busy, so the next gains lie in how machines coordinate, in this order:
+
+1. A validator that is behind must not fill its own link by asking.
+2. The time from a certificate to its block, which is 240 ms on a good day, 530 in the drop, and over 1,300 with payments of 2 KB.
+3. Gateways that use more lanes than their load needs.
+4. A payee that stays behind although two mirrors are current.
