@@ -195,6 +195,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [attacking-agreement](attacking-agreement.md) | A review of early tips and leaders broke no safety. It found five ways to cost time, above all that honest leaders handed the lead back to liars. |
 | [attacking-payments](attacking-payments.md) | An independent review made no payment count twice. But one liar could stop every reader, and a gateway could give a later copy's position. |
 | [attacking-parking](attacking-parking.md) | Real processes parked and hedged batches amid lost disks, charters and shards, and broke no promise. Small chunk stores need a room that the charter states. |
+| [attacking-a-gateways-evidence](attacking-a-gateways-evidence.md) | Rights, verdicts, long polls and the audit log held amid kills and a full disk. Some changed statements pass, and say only what is true. |
 
 ## An unreleased build
 
