@@ -491,6 +491,7 @@ still open are in [KNOWN-ISSUES.md](../KNOWN-ISSUES.md).
 - [Whom entries wait for](whom-entries-wait-for.md)
 - [The seeds with wrong clocks that still fail](failing-seeds-with-wrong-clocks.md)
 - [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md)
+- [Spreading and sealing, against 0.3.0](spreading-and-sealing-against-0.3.0.md)
 - [A first witness](a-first-witness.md)
 - [Leases on a leaver's pieces](leases-on-pieces.md)
 - [Why verifiers do not check a payer's signature](payers-signatures-in-receipts.md)
