@@ -52,3 +52,15 @@ In the sound pair, the mean wait in the drop rose from 695 to 889 ms. Agreement 
 **The cause is not known.** The last two runs were meant to show whether the changes to the leader are to blame, since 97653c37 lacks them and bc7d21f0 has them. Too much time was stolen from both. An untested guess is that the extra bytes fill the links of 10 Mbps, where votes then wait. The next step is to repeat that pair on a quiet host, and then to pay in the clear.
 
 `main-job/lost-region-32` and `tails/large-firm-20` were not run in this comparison.
+
+## Sealing is not what fails the drop
+
+The guess was that sealing's 66 bytes overfill the thin links. Two more runs of `drop-32`, with the leader's mends and 2 to 3% stolen, refute it.
+
+| payments | p99 from 35 to 85 s, ms | views that failed |
+| --- | --- | --- |
+| 184 bytes, so that a sealed one is as large as before | **2,007** | two |
+| 250 bytes | 1,019, and every bound holds | one |
+
+Both lose their leader when the links fall. The run that missed lost a second one 10 s later, which cost everybody 2.6 s, and it was like the other run in all its other seconds. So the miss is one event that comes in some runs, and no steady loss.
+Its cause is not traced. It came just as the first leader's ban ended, and about when a pause of early tips would.
