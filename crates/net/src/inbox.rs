@@ -1,10 +1,7 @@
-//! Where messages from all peers wait for one consumer, which takes them round-robin.
+//! Where messages from all peers wait for one consumer, which takes them in [`Turns`].
 //!
-//! Each peer and channel has a queue of its own, bounded by
-//! [`Limits::unprocessed_bytes`](crate::Limits). The consumer gets one event from each waiting queue
-//! before it gets a second from any, so a flood only lengthens the flooder's own queue.
+//! The queue of each peer and channel is bounded by [`Limits::unprocessed_bytes`](crate::Limits).
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -13,6 +10,7 @@ use tidelog_core::NodeId;
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use crate::Channel;
+use crate::turns::{Source, Turns};
 
 /// Something that happened on the mesh.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,8 +43,6 @@ pub enum Event {
 /// Picks some events.
 pub type Filter = Box<dyn Fn(&Event) -> bool + Send>;
 
-type Source = (NodeId, Channel);
-
 impl Event {
     /// The peer that it is about.
     pub fn peer(&self) -> NodeId {
@@ -69,15 +65,7 @@ pub struct Inbox(pub(crate) Arc<Queues>);
 impl Inbox {
     /// The next event, if one is waiting.
     pub fn try_recv(&mut self) -> Option<Event> {
-        let mut state = self.0.state.lock();
-        let source = state.turns.pop_front()?;
-        let queue = state.queues.get_mut(&source)?;
-        let (event, _room) = queue.pop_front()?;
-        if queue.is_empty() {
-            state.queues.remove(&source);
-        } else {
-            state.turns.push_back(source);
-        }
+        let (event, _room) = self.0.state.lock().waiting.pop()?;
         Some(event)
     }
 
@@ -106,10 +94,7 @@ pub(crate) struct Queues {
 
 #[derive(Default)]
 struct State {
-    /// The queues that are not empty.
-    queues: BTreeMap<Source, VecDeque<(Event, Option<OwnedSemaphorePermit>)>>,
-    /// The keys of `queues`, in the order in which they are served.
-    turns: VecDeque<Source>,
+    waiting: Turns<(Event, Option<OwnedSemaphorePermit>)>,
     /// The events for which the consumer is not to be woken.
     can_wait: Option<Filter>,
 }
@@ -117,13 +102,9 @@ struct State {
 impl Queues {
     /// Puts `event` at the end of its queue. `room` goes back to its sender when it is taken.
     pub fn push(&self, event: Event, room: Option<OwnedSemaphorePermit>) {
-        let source = event.source();
         let mut state = self.state.lock();
-        if !state.queues.contains_key(&source) {
-            state.turns.push_back(source);
-        }
         let is_urgent = state.can_wait.as_ref().is_none_or(|can_wait| !can_wait(&event));
-        state.queues.entry(source).or_default().push_back((event, room));
+        state.waiting.push(event.source(), (event, room));
         drop(state);
         if is_urgent {
             self.arrived.notify_one();
@@ -132,9 +113,7 @@ impl Queues {
 
     /// Drops all that waits from `source`.
     pub fn discard(&self, source: Source) {
-        let mut state = self.state.lock();
-        state.queues.remove(&source);
-        state.turns.retain(|it| *it != source);
+        self.state.lock().waiting.discard(source);
     }
 }
 

@@ -42,6 +42,7 @@ mod socket;
 mod tcp;
 mod tls;
 mod token;
+mod turns;
 
 pub use bulletin::{Bulletin, MAX_BULLETIN_BYTES};
 pub use calls::{CALL_TIME, Call, Calls};
@@ -56,3 +57,4 @@ pub use rate_limiter::RateLimiter;
 pub use roster::{Peer, Roster, Who};
 pub use socket::Traffic;
 pub use tls::UnusableKey;
+pub use turns::Turns;

@@ -6,7 +6,6 @@
 //! spoils an aggregate without saying whose it was. None of this is cryptography: it need only
 //! hold against the liars of this crate.
 
-use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -20,17 +19,7 @@ use tidelog_core::{
 };
 
 use crate::Shape;
-
-thread_local! {
-    /// The pairings that real keys would have needed for the aggregates that the model has checked.
-    static PAIRINGS: Cell<u32> = const { Cell::new(0) };
-}
-
-/// Does `work`, and also returns how many pairings its modelled checks stand for.
-pub(crate) fn counting_pairings<T>(work: impl FnOnce() -> T) -> (T, u32) {
-    PAIRINGS.set(0);
-    (work(), PAIRINGS.get())
-}
+use crate::machines::{cost, spend};
 
 /// Which signatures a cluster uses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -226,10 +215,12 @@ impl Verifier for Model {
     }
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {
+        spend(cost::SIGNATURE);
         self.thresholds.contains(signer) && *signature == self.signature(signer, statement)
     }
 
     fn aggregate(&self, votes: &[(ValidatorId, Vote)]) -> Option<Aggregate> {
+        spend(cost::AGGREGATING * votes.len() as u32);
         let mut sum = 0_u64;
         for (_, vote) in votes {
             let tag = word(&vote.0, 0);
@@ -242,8 +233,7 @@ impl Verifier for Model {
     }
 
     fn verify_aggregates(&self, claims: &[(Statement, &Aggregate)]) -> bool {
-        PAIRINGS
-            .set(PAIRINGS.get().wrapping_add(claims.len() as u32 + u32::from(!claims.is_empty())));
+        spend(cost::PAIRING * (claims.len() as u32 + u32::from(!claims.is_empty())));
         claims.iter().all(|(statement, Aggregate { signers, signature })| {
             let subject = self.subject(Kind::Vote, statement);
             let sum = signers.iter().map(|id| self.tag(id, subject)).fold(0, u64::wrapping_add);
@@ -252,11 +242,13 @@ impl Verifier for Model {
     }
 
     fn verify_share(&self, signer: ValidatorId, statement: &Statement, share: &CoinShare) -> bool {
+        spend(2 * cost::PAIRING);
         self.thresholds.contains(signer)
             && *share == self.share(signer, self.subject(Kind::Share, statement))
     }
 
     fn combine(&self, shares: &[(ValidatorId, CoinShare)]) -> Option<Coin> {
+        spend(cost::COMBINING * shares.len() as u32);
         let signers: ValidatorSet = shares.iter().map(|(id, _)| *id).collect();
         (signers.len() >= self.thresholds.q).then_some(())?;
         let subject = word(&shares[0].1.0, 1);
@@ -265,6 +257,7 @@ impl Verifier for Model {
     }
 
     fn verify_coin(&self, statement: &Statement, coin: &Coin) -> bool {
+        spend(2 * cost::PAIRING);
         *coin == self.coin(self.subject(Kind::Share, statement))
     }
 }
@@ -284,10 +277,12 @@ impl Signer for ModelSigner {
     }
 
     fn vote(&self, statement: &Statement) -> Vote {
+        spend(cost::VOTE);
         Vote(pack([self.model.tag(self.id, self.model.subject(Kind::Vote, statement))]))
     }
 
     fn share(&self, statement: &Statement) -> Option<CoinShare> {
+        spend(cost::VOTE);
         Some(self.model.share(self.id, self.model.subject(Kind::Share, statement)))
     }
 

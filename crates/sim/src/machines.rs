@@ -1,21 +1,63 @@
 //! Machines whose processors and uplinks have limits, for measuring the policy under load.
 //!
-//! The costs are those of the ordering thread on 128 real machines (journal/agreement-under-load.md).
+//! A machine has one processor for its ordering, its commits and its mesh. Messages wait for it in
+//! the mesh's order, so a validator can fall behind as a real one does. With the costs below, a
+//! voter among 128 takes about the 240 ms a second that real ones take (journal/overload.md).
 //! A host that has not been given a [`Machine`] has no limits.
 
+use std::cell::Cell;
 use std::time::Duration;
 
-/// Checking and storing a chunk, and signing the vote.
-const OFFER: Duration = Duration::from_micros(900);
-/// Taking any other message.
-const MESSAGE: Duration = Duration::from_micros(15);
-/// Signatures are checked by pairings: one for each aggregate, and one for all of a call.
-const PAIRING: Duration = Duration::from_micros(600);
+use tidelog_net::Turns;
+
+use crate::network::Packet;
+
+/// What each kind of work takes a processor that nobody else uses.
+pub(crate) mod cost {
+    use std::time::Duration;
+
+    /// Reading a message from its socket, and handing it to the orderer.
+    pub const RECEIVING: Duration = Duration::from_micros(35);
+    /// Writing a message to one peer's socket.
+    pub const SENDING: Duration = Duration::from_micros(25);
+    /// A poll, for each validator of the cluster.
+    pub const POLLING_EACH: Duration = Duration::from_nanos(500);
+    /// Checking a chunk against its root, and storing it.
+    pub const CHUNK: Duration = Duration::from_micros(250);
+    /// Checking an Ed25519 signature.
+    pub const SIGNATURE: Duration = Duration::from_micros(50);
+    /// Signing a vote or a share of a coin.
+    pub const VOTE: Duration = Duration::from_micros(180);
+    /// Adding one vote to an aggregate, and one share to a coin.
+    pub const AGGREGATING: Duration = Duration::from_micros(30);
+    pub const COMBINING: Duration = Duration::from_micros(85);
+    /// Aggregates are checked by pairings: one for each, and one for all of a call.
+    pub const PAIRING: Duration = Duration::from_micros(600);
+}
+
+/// The longest that a real validator takes messages without a poll.
+const LONGEST_WITHOUT_POLL: Duration = Duration::from_millis(10);
 /// What a link holds. Beyond that it drops packets, and TCP sends them again.
 const QUEUE: Duration = Duration::from_millis(50);
 /// What that costs a connection with the round trip `FAR`. A nearer one gets through so much sooner.
 const RECOVERY: Duration = Duration::from_millis(400);
 const FAR: Duration = Duration::from_millis(200);
+
+thread_local! {
+    /// What real keys would have taken for all that the modelled ones have done.
+    static SPENT: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Notes what a modelled signature, or its check, stands for.
+pub(crate) fn spend(cost: Duration) {
+    SPENT.set(SPENT.get() + cost);
+}
+
+/// Does `work`, and also returns what real keys would have taken for it.
+pub(crate) fn costing<T>(work: impl FnOnce() -> T) -> (T, Duration) {
+    SPENT.take();
+    (work(), SPENT.take())
+}
 
 /// What one validator runs on.
 #[derive(Clone, Copy, Debug)]
@@ -29,31 +71,32 @@ pub struct Machine {
 /// The work that a [`Machine`] has before it.
 pub(crate) struct Load {
     pub machine: Machine,
-    /// When the ordering thread can next be polled, and the messages of its last poll leave.
+    /// The messages for the orderer that have arrived.
+    pub inbox: Turns<Packet>,
+    /// When the processor will have done all that it has taken on.
     pub busy_until: Duration,
-    /// Whether a poll has been put off until then.
-    pub has_poll_due: bool,
-    /// The cost of the inputs since that poll.
-    owed: Duration,
+    /// When the last poll that it has put off is due.
+    pub poll_at: Duration,
+    /// All its work so far, at full speed.
+    pub worked: Duration,
     sending_until: Duration,
 }
 
 impl Load {
     pub fn new(machine: Machine) -> Self {
-        let (busy_until, owed, sending_until) = Default::default();
-        Self { machine, busy_until, has_poll_due: false, owed, sending_until }
+        let (inbox, busy_until, poll_at, worked, sending_until) = Default::default();
+        Self { machine, inbox, busy_until, poll_at, worked, sending_until }
     }
 
-    /// The orderer has taken a message, and has needed so many `pairings` for it.
-    pub fn on_message(&mut self, is_offer: bool, pairings: u32) {
-        self.owed += if is_offer { OFFER } else { MESSAGE } + PAIRING * pairings;
+    /// The processor takes on work that has this `cost` at full speed.
+    pub fn work(&mut self, now: Duration, cost: Duration) {
+        self.worked += cost;
+        self.busy_until = self.busy_until.max(now) + cost.mul_f64(self.machine.slowness);
     }
 
-    /// It has been polled, and has needed so many `pairings` for that.
-    pub fn on_poll(&mut self, now: Duration, pairings: u32) {
-        let cost = std::mem::take(&mut self.owed) + PAIRING * pairings;
-        self.has_poll_due = false;
-        self.busy_until = now + cost.mul_f64(self.machine.slowness);
+    /// The next message to handle before a poll that was due `now`.
+    pub fn next_message(&mut self, now: Duration) -> Option<Packet> {
+        (self.busy_until < now + LONGEST_WITHOUT_POLL).then(|| self.inbox.pop())?
     }
 
     /// When so many `bytes` have left for a peer at this `round_trip`. Only a chunk waits for
@@ -64,7 +107,8 @@ impl Load {
         (bytes, is_chunk): (usize, bool),
         round_trip: Duration,
     ) -> Duration {
-        let now = now.max(self.busy_until);
+        self.work(now, cost::SENDING);
+        let now = self.busy_until;
         self.sending_until = self.sending_until.max(now)
             + Duration::from_secs_f64(bytes as f64 / self.machine.bytes_per_s);
         let backlog = self.sending_until - now;

@@ -73,6 +73,11 @@ impl Cluster {
         self
     }
 
+    /// All the work that a validator's [machine](Self::set_machine) has done, at full speed.
+    pub fn worked(&self, id: u16) -> Duration {
+        self.world.network.loads[&id.into()].worked
+    }
+
     /// Tells all validators of all links, as their meshes would once those have been tested.
     pub fn report_links(&mut self) -> &mut Self {
         self.world.report_links();

@@ -22,6 +22,7 @@ use super::tasks::Stall;
 use super::{Alarm, Turn, World};
 use crate::Shape;
 use crate::lies::Misbehaviour;
+use crate::machines::Load;
 use crate::network::HostId;
 use crate::vault::HeldKeys;
 use crate::witness::{Watched, Witness};
@@ -219,6 +220,7 @@ impl World {
     /// on.
     pub fn stop(&mut self, host: HostId) {
         self.hosts[host].process = None;
+        self.network.loads.entry(host).and_modify(|it| *it = Load::new(it.machine));
         self.hosts[host].switched_on = false;
         self.hosts[host].incarnation += 1;
     }

@@ -2,19 +2,19 @@
 //! of the disk as it does in a real validator, and a crash can fall between the two.
 
 use std::mem;
+use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_core::{Peer, chunk_size};
+use tidelog_core::{NodeId, Peer, chunk_size};
 use tidelog_node::ordering::stage;
-use tidelog_protocol::wire::{DispersalMessage, Message};
 use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, retrieval};
 use tidelog_store::{Commit, Error};
 
 use super::host::{Host, Process};
 use super::mirror_wires::MirrorPayload;
 use super::{Turn, World};
-use crate::keys::counting_pairings;
-use crate::network::HostId;
+use crate::machines::{cost, costing};
+use crate::network::{HostId, Packet, Payload};
 
 /// How often a commit is tried while the chunk store is full, and how many times in all.
 const RETRY: Duration = Duration::from_millis(50);
@@ -22,35 +22,71 @@ const ATTEMPTS: u32 = 40;
 
 impl World {
     pub fn tell_orderer(&mut self, host: HostId, input: Input) {
-        let Some(Process { orderer: Some(orderer), orderer_alarm, started, woken_at, .. }) =
+        self.handle_input(host, input);
+        self.wake_orderer(host);
+    }
+
+    /// A host with a processor of limited speed handles a message only when that has the time.
+    pub(super) fn hand_to_orderer(&mut self, host: HostId, packet: Packet) {
+        match self.network.loads.get_mut(&host) {
+            Some(load) => load.inbox.push((NodeId(packet.from.0), packet.channel()), packet),
+            None => self.handle_packet(host, packet),
+        }
+        self.wake_orderer(host);
+    }
+
+    fn handle_packet(&mut self, host: HostId, Packet { from, payload, .. }: Packet) {
+        if let Payload::Order(message) = payload {
+            self.handle_input(host, Input::Message { from, message: Rc::unwrap_or_clone(message) });
+        }
+    }
+
+    fn handle_input(&mut self, host: HostId, input: Input) {
+        let Some(Process { orderer: Some(orderer), started, woken_at, .. }) =
             &mut self.hosts[host].process
         else {
             return;
         };
         woken_at.get_or_insert(self.audit.clocks.true_time());
-        let is_offer = matches!(
-            input,
-            Input::Message { message: Message::Dispersal(DispersalMessage::Offer(_)), .. }
-        );
-        let ((), pairings) = counting_pairings(|| orderer.handle(self.now - *started, input));
+        let ((), spent) = costing(|| orderer.handle(self.now - *started, input));
         if let Some(load) = self.network.loads.get_mut(&host) {
-            load.on_message(is_offer, pairings);
+            load.work(self.now, cost::RECEIVING + spent);
         }
-        if orderer_alarm.wake() {
+    }
+
+    fn wake_orderer(&mut self, host: HostId) {
+        if let Some(Process { orderer: Some(_), orderer_alarm, .. }) = &mut self.hosts[host].process
+            && orderer_alarm.wake()
+        {
             let soon = self.soon();
             self.give_turn(soon, host, Turn::PollOrderer);
         }
     }
 
     pub(super) fn poll_orderer(&mut self, host: HostId) {
-        if let Some(load) = self.network.loads.get_mut(&host).filter(|it| it.busy_until > self.now)
-        {
-            let (at, is_due) = (load.busy_until, std::mem::replace(&mut load.has_poll_due, true));
-            if !is_due {
-                self.give_turn(at, host, Turn::PollOrderer);
+        let Some(load) = self.network.loads.get_mut(&host) else { return self.poll_now(host) };
+        let is_free = load.busy_until <= self.now;
+        if is_free {
+            while let Some(packet) =
+                self.network.loads.get_mut(&host).and_then(|it| it.next_message(self.now))
+            {
+                if self.is_heard(&packet) {
+                    self.handle_packet(host, packet);
+                }
             }
-            return;
+            self.poll_now(host);
         }
+        if let Some(load) = self.network.loads.get_mut(&host)
+            && (!is_free || !load.inbox.is_empty())
+            && load.poll_at <= self.now
+        {
+            let at = load.busy_until;
+            load.poll_at = at;
+            self.give_turn(at, host, Turn::PollOrderer);
+        }
+    }
+
+    fn poll_now(&mut self, host: HostId) {
         let Host { process: Some(process), harmed, misbehaviour, .. } = &mut self.hosts[host]
         else {
             return;
@@ -60,9 +96,10 @@ impl World {
         else {
             return;
         };
-        let (mut step, pairings) = counting_pairings(|| orderer.poll(self.now - *started));
+        let (mut step, spent) = costing(|| orderer.poll(self.now - *started));
         if let Some(load) = self.network.loads.get_mut(&host) {
-            load.on_poll(self.now, pairings);
+            let chunks = cost::CHUNK * step.stored_chunks().count() as u32;
+            load.work(self.now, cost::POLLING_EACH * self.shape.n as u32 + chunks + spent);
         }
         let since = process.woken_at.take().unwrap_or(self.audit.clocks.true_time());
         for event in step.events.iter().filter(|_| misbehaviour.is_none()) {

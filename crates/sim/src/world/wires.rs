@@ -89,20 +89,14 @@ impl World {
         if self.scheduler.as_ref().is_some_and(|scheduler| scheduler.catches(&self.keys, &packet)) {
             return;
         }
-        let passed = self.network.pass(packet).filter(|it| self.is_heard(it));
-        let Some(Packet { from, payload, hosts: (_, host), .. }) = passed else { return };
+        let Some(packet) = self.network.pass(packet).filter(|it| self.is_heard(it)) else { return };
+        let (from, host) = (packet.from.into(), packet.hosts.1);
         let _span = tracing::info_span!("host", host, at = ?self.now).entered();
-        match payload {
-            Payload::Order(message) => {
-                let message = Rc::unwrap_or_clone(message);
-                self.tell_orderer(host, Input::Message { from, message });
-            }
+        match packet.payload {
+            Payload::Order(_) => self.hand_to_orderer(host, packet),
             Payload::Bulk(envelope) => {
                 let envelope = Rc::unwrap_or_clone(envelope);
-                self.tell_retriever(
-                    host,
-                    retrieval::Input::Message { from: from.into(), envelope },
-                );
+                self.tell_retriever(host, retrieval::Input::Message { from, envelope });
             }
         }
     }
