@@ -293,6 +293,9 @@ impl Drop for Cluster {
             for node in 0..self.processes.len() {
                 eprintln!("node {node} logged:\n{}", self.logged(node));
             }
+            if let Ok(logged) = fs::read_to_string(self.path("gateway.log")) {
+                eprintln!("the gateways logged:\n{logged}");
+            }
         }
     }
 }

@@ -21,7 +21,7 @@ use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
-use crate::folder::{Folder, Owner};
+use crate::folder::{Folder, Owner, room_for};
 use crate::metrics::Metrics;
 use crate::queue::{Application, Load, Queue, Room};
 use crate::{Error, Refusal, request};
@@ -292,9 +292,14 @@ impl Session {
         sequence: Option<Sequence>,
         read_until: Slot,
     ) -> Result<Result<Offered, Refusal>, Error> {
-        let (now, state) = (self.now(), self.state());
+        let (now, needed) = (self.now(), requests.iter().map(room_for).sum());
+        if self.folder.spare_bytes() < needed && !self.folder.usage().is_full {
+            self.make_room(now, needed)?;
+        }
+        let (state, spare) = (self.state(), self.folder.spare_bytes());
         let load = self.load();
         let (most, wait) = match self.queue.room(application, &load) {
+            _ if spare < needed && self.folder.is_settling() => (0, Some(Refusal::Busy)),
             Room::ForAll => (usize::MAX, None),
             // A refusal would end a list, so that waits instead.
             Room::For(1..) if sequence.is_some() => (usize::MAX, None),
@@ -329,6 +334,9 @@ impl Session {
                     }
                     (Ok(None), None) => {
                         let refusal = request::check_new(charter.rules(), request).err();
+                        let is_full =
+                            spare < needed && self.folder.spare_bytes() < room_for(request);
+                        let refusal = refusal.or(is_full.then_some(Refusal::Full));
                         refusal.or((taken >= most).then_some(Refusal::Overloaded)).map(Err)
                     }
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
@@ -453,7 +461,7 @@ impl Session {
             )?;
         }
         if is_first || links_are_own.is_some() {
-            self.make_room(now)?;
+            self.make_room(now, 0)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
             self.caught_up_at = now;
@@ -469,9 +477,9 @@ impl Session {
         Ok(())
     }
 
-    fn make_room(&mut self, now: Duration) -> Result<(), Error> {
+    fn make_room(&mut self, now: Duration, wanted: u64) -> Result<(), Error> {
         let running = self.payer.running_time();
-        self.folder.make_room(running, self.payer.horizon())?;
+        self.folder.make_room_for(running, self.payer.horizon(), wanted)?;
         if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());
         }
@@ -492,7 +500,7 @@ impl Session {
         for thread in self.merges.extract_if(.., |it| it.is_finished()) {
             self.folder.finish_merge(thread.join().ok_or(Error::Stopped)?)?;
         }
-        self.make_room(now)?;
+        self.make_room(now, 0)?;
         while let Some(merge) = self.folder.plan_merge() {
             self.merges.push(MergeThread::start(merge)?);
         }

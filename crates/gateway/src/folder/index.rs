@@ -41,8 +41,8 @@ pub struct Index {
     under_way: Vec<(Range<u32>, u64)>,
     /// To free their files and their memory can take seconds.
     obsolete: Vec<Part>,
-    /// What those take on the disk, with the ones that are being deleted.
-    obsolete_bytes: u64,
+    /// What the runs take that merges are deleting.
+    deleting_bytes: u64,
 }
 
 /// The keys of some closed segments.
@@ -97,8 +97,8 @@ impl Part {
 
 impl Index {
     pub fn new(files: &Files, floor: u32) -> Self {
-        let (parts, open, under_way, obsolete, obsolete_bytes) = Default::default();
-        Self { files: files.clone(), parts, open, floor, under_way, obsolete, obsolete_bytes }
+        let (parts, open, under_way, obsolete, deleting_bytes) = Default::default();
+        Self { files: files.clone(), parts, open, floor, under_way, obsolete, deleting_bytes }
     }
 
     /// The runs on the disk that `fit` the history. The others are deleted.
@@ -150,16 +150,29 @@ impl Index {
 
     /// What its runs take, with those that its tables will become.
     pub fn bytes(&self) -> u64 {
-        let bytes = |part: &Part| match part {
-            Part::Table(..) => Head::bytes_for(part.entries(), part.entries()),
-            Part::Run(_) => part.file_bytes(),
-        };
-        self.parts.iter().map(bytes).sum()
+        self.parts.iter().map(Part::file_bytes).sum::<u64>() + self.table_bytes()
     }
 
-    /// What the runs take that are about to be deleted.
+    /// What the runs will take that its tables become.
+    pub fn table_bytes(&self) -> u64 {
+        let closed = self.parts.iter().filter(|it| it.run().is_none()).map(Part::entries);
+        closed.chain([self.open.len() as u64]).map(|it| Head::bytes_for(it, it)).sum()
+    }
+
+    /// What the runs take that the next merge will delete.
     pub fn obsolete_bytes(&self) -> u64 {
-        self.obsolete_bytes
+        self.obsolete.iter().map(Part::file_bytes).sum()
+    }
+
+    /// The most that it takes beyond [`Self::bytes`] until its merges have ended.
+    pub fn passing_bytes(&self) -> u64 {
+        let outputs = self.under_way.iter().map(|(_, bytes)| bytes).sum::<u64>();
+        self.obsolete_bytes() + self.deleting_bytes + outputs
+    }
+
+    /// Whether a merge is under way, or one is due that deletes.
+    pub fn is_merging(&self) -> bool {
+        !self.under_way.is_empty() || self.passing_bytes() > 0
     }
 
     pub fn close_segment(&mut self, span: Span) -> Result<(), Error> {
@@ -176,12 +189,12 @@ impl Index {
     pub fn forget_before(&mut self, segment: u32) {
         self.floor = segment;
         let forgotten = self.parts.partition_point(|it| it.span().segments.end <= segment);
-        Vec::from_iter(self.parts.drain(..forgotten)).into_iter().for_each(|it| self.retire(it));
-    }
-
-    fn retire(&mut self, part: Part) {
-        self.obsolete_bytes += part.file_bytes();
-        self.obsolete.push(part);
+        for part in self.parts.drain(..forgotten) {
+            // A table's run may be written all the same, and is no part of the index's bytes now.
+            let merge = self.under_way.iter_mut().find(|(it, _)| *it == part.span().segments);
+            merge.into_iter().for_each(|it| it.1 = Head::bytes_for(part.entries(), part.entries()));
+            self.obsolete.push(part);
+        }
     }
 
     /// The next merge that is due. All together need at most `room` bytes of the disk.
@@ -193,6 +206,7 @@ impl Index {
             let bytes = merge.inputs.iter().map(Part::file_bytes).sum();
             self.under_way.push((span_of(&merge.inputs)?.segments, bytes));
         }
+        self.deleting_bytes += self.obsolete_bytes();
         merge.obsolete = std::mem::take(&mut self.obsolete);
         Some(merge)
     }
@@ -204,7 +218,7 @@ impl Index {
         if let Some(table) = self.parts.iter().find(|it| it.run().is_none() && is_free(it)) {
             return Some(std::slice::from_ref(table));
         }
-        let taken = self.obsolete_bytes + self.under_way.iter().map(|it| it.1).sum::<u64>();
+        let taken = self.passing_bytes();
         // The largest run leaves room for small merges beside its own.
         let largest = room - room / 8;
         let fits = |parts: &&[Part]| {
@@ -221,17 +235,16 @@ impl Index {
 
     /// Puts a merged run in the place of its inputs, unless some have been forgotten meanwhile.
     pub fn finish_merge(&mut self, Merged { deleted_bytes, output }: Merged) -> Result<(), Error> {
-        self.obsolete_bytes -= deleted_bytes?;
+        self.deleting_bytes -= deleted_bytes?;
         let Some((segments, output)) = output else { return Ok(()) };
         self.under_way.retain(|(it, _)| *it != segments);
         let first = self.parts.iter().position(|it| it.span().segments.start == segments.start);
         match (first, output) {
             (Some(first), Ok(run)) => {
                 let end = self.parts.partition_point(|it| it.span().segments.end <= segments.end);
-                let inputs = Vec::from_iter(self.parts.splice(first..end, [Part::Run(run.into())]));
-                inputs.into_iter().for_each(|it| self.retire(it));
+                self.obsolete.extend(self.parts.splice(first..end, [Part::Run(run.into())]));
             }
-            (None, Ok(run)) => self.retire(Part::Run(run.into())),
+            (None, Ok(run)) => self.obsolete.push(Part::Run(run.into())),
             (first, Err(error)) => {
                 self.files.remove(&Head::path_of(&segments))?;
                 return first.map_or(Ok(()), |_| self.discard_if_damaged(Err(error)));

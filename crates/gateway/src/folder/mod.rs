@@ -26,6 +26,7 @@ mod history;
 mod index;
 mod journal;
 mod label;
+mod reserved;
 mod run;
 mod write_queue;
 
@@ -43,9 +44,12 @@ use tidelog_store::Disk;
 use self::former_acks::FormerAcks;
 use self::frames::{Appender, Files};
 use self::history::History;
+use self::index::Index;
 pub use self::index::{Merge, Merged};
 use self::journal::{Journal, Progress};
 pub use self::label::Owner;
+use self::reserved::Reserved;
+pub use self::reserved::room_for;
 pub use self::run::Record;
 pub use self::write_queue::Writes;
 use crate::Error;
@@ -53,8 +57,10 @@ use crate::Error;
 /// A segment takes this part of the budget, within these bounds.
 const SEGMENTS: u64 = 64;
 const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64_000..=64_000_000;
-/// This part of the budget is left for a merge and for what is under way. A merged run takes half as much.
+/// It is full once only this part of the budget is left. Half of that is kept for merges.
 const MARGIN: u64 = 12;
+/// This part is kept for what no key has reserved: labels, order proofs and the acks of receipts.
+const SLACK: u64 = 96;
 /// The pending keys take at most this part.
 const JOURNAL: u64 = 8;
 /// On a disk with less room than this, the queued writes are made before it is measured.
@@ -97,6 +103,9 @@ pub struct Folder {
     journal: Journal,
     history: Option<History>,
     former_acks: FormerAcks,
+    reserved: Reserved,
+    /// The room that it was last asked for and could not make.
+    lacked_bytes: u64,
     /// What `acks/` takes, and when that is next measured.
     ack_bytes: (u64, Duration),
     usage: Usage,
@@ -185,7 +194,7 @@ impl Folder {
         let unsettled = Vec::from_iter(unsettled.map(|it| it.header));
         let history = History::open(files, owner, journal.clock(), run_bytes, &unsettled)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
-        let (ack_bytes, usage, taken_writes) = Default::default();
+        let (reserved, lacked_bytes, ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
             files,
             owner,
@@ -193,6 +202,8 @@ impl Folder {
             journal,
             history,
             former_acks,
+            reserved,
+            lacked_bytes,
             ack_bytes,
             usage,
             taken_writes,
@@ -208,6 +219,7 @@ impl Folder {
             }
         }
         backlog.withdraw_behind(conflicts);
+        folder.reserved = Reserved::of_backlog(&backlog.requests);
         folder.measure(folder.clock())?;
         backlog.running_time = folder.clock();
         backlog.answered_at = folder.history.as_ref().and_then(History::answered_at);
@@ -244,7 +256,8 @@ impl Folder {
     /// Whether it needs the log's beat: to forget keys, or to let those age that an earlier release
     /// has left in it (rule T6).
     pub fn awaits_beats(&self) -> bool {
-        self.usage.is_full || self.history.as_ref().is_some_and(History::awaits_beat)
+        self.is_short_of(self.lacked_bytes)
+            || self.history.as_ref().is_some_and(History::awaits_beat)
     }
 
     /// Notes a `beat` that the log had not passed when this process locked the folder.
@@ -257,8 +270,20 @@ impl Folder {
         self.usage.budget / JOURNAL
     }
 
-    /// Adds the key that has just become pending.
+    /// How much new keys may [take](room_for) now, so that no later write finds the budget used up.
+    pub fn spare_bytes(&self) -> u64 {
+        let merges = self.history.as_ref().map_or(0, |it| it.index.passing_bytes());
+        self.unreserved_bytes().saturating_sub(merges.saturating_sub(self.merge_bytes()))
+    }
+
+    /// Whether it may have more to spare once its pending keys are settled and its merges have ended.
+    pub fn is_settling(&self) -> bool {
+        self.reserved.bytes() > 0 || self.history.as_ref().is_some_and(|it| it.index.is_merging())
+    }
+
+    /// Adds the key that has just become pending. A new one must fit into the [spare bytes](Self::spare_bytes).
     pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
+        self.reserved.take(request);
         self.journal.take(request, predecessors);
     }
 
@@ -298,6 +323,7 @@ impl Folder {
             history.tick(now);
             self.former_acks.forget_before(history.tip().next_slot);
         }
+        self.reserved.commit(pending.first_number(), pending.next_number());
         let last = self.journal.progress();
         let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
         let (pending, next_number) = (pending.ranges(), pending.next_number());
@@ -323,13 +349,25 @@ impl Folder {
         (std::mem::replace(&mut self.taken_writes, writes.count) < writes.count).then_some(writes)
     }
 
-    /// Keeps to the budget, right after a commit. Batches go before their keys, and what has expired
-    /// goes before anything else. No key goes unless `horizon` allows it.
+    /// Keeps to the budget, once all its links are committed.
     pub fn make_room(&mut self, now: Duration, horizon: &Horizon) -> Result<(), Error> {
+        self.make_room_for(now, horizon, 0)
+    }
+
+    /// The same, and tries to have so many bytes to spare. Batches go before their keys, and what has
+    /// expired goes before anything else. No key goes unless `horizon` allows it.
+    pub fn make_room_for(
+        &mut self,
+        now: Duration,
+        horizon: &Horizon,
+        wanted: u64,
+    ) -> Result<(), Error> {
         self.history.iter_mut().for_each(|it| it.note_expiry(now, horizon));
         self.measure(now)?;
         let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
-        while let Some(history) = self.history.as_mut().filter(|_| self.usage.is_full) {
+        while self.is_short_of(wanted)
+            && let Some(history) = &mut self.history
+        {
             if history.drop_batches(now, Some(horizon)) {
             } else if history.may_begin_at(1, now, horizon) {
                 // The journal must not fall back to a slot that the history no longer has.
@@ -343,12 +381,15 @@ impl Folder {
             }
             self.measure(now)?;
         }
+        if wanted > 0 {
+            self.lacked_bytes = if self.is_short_of(wanted) { wanted } else { 0 };
+        }
         Ok(())
     }
 
     /// The next merge of the index that is due. Several may be under way, and each must be finished.
     pub fn plan_merge(&mut self) -> Option<Merge> {
-        let room = (self.usage.budget / MARGIN).min(self.usage.free_bytes) / 2;
+        let room = self.merge_bytes().min(self.usage.free_bytes / 2);
         self.history.as_mut()?.index.plan_merge(room)
     }
 
@@ -357,22 +398,44 @@ impl Folder {
         self.history.as_mut().map_or(Ok(()), |it| it.index.finish_merge(merged))
     }
 
+    /// The room that is kept for merges.
+    fn merge_bytes(&self) -> u64 {
+        self.usage.budget / MARGIN / 2
+    }
+
+    fn is_short_of(&self, wanted: u64) -> bool {
+        self.usage.is_full || self.unreserved_bytes() < wanted
+    }
+
+    fn unreserved_bytes(&self) -> u64 {
+        let kept = self.merge_bytes() + self.usage.budget / SLACK + self.reserved.bytes();
+        self.usage.budget.saturating_sub(self.bytes() + kept)
+    }
+
+    /// What its files take once the queued writes are made and all keys of the index are in runs.
+    fn bytes(&self) -> u64 {
+        self.journal.bytes()
+            + self.ack_bytes.0
+            + self.former_acks.bytes()
+            + self.history.as_ref().map_or(0, History::bytes)
+    }
+
     fn measure(&mut self, now: Duration) -> Result<(), Error> {
         if now >= self.ack_bytes.1 {
             self.ack_bytes = (history::ack_bytes(&self.files)?, now + ACKS_STEP);
         }
-        let bytes = self.journal.bytes()
-            + self.ack_bytes.0
-            + self.former_acks.bytes()
-            + self.history.as_ref().map_or(0, History::bytes);
+        let bytes = self.bytes();
         let room = || self.files.call("", |disk| disk.room());
         let free_bytes = match room()? {
             ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,
             ample => ample,
         };
-        let obsolete = self.history.as_ref().map_or(0, |it| it.index.obsolete_bytes());
-        let free_bytes = free_bytes.saturating_add(obsolete);
-        let budget = self.disk_bytes.min(bytes.saturating_add(free_bytes));
+        // Only files that are surely on the disk add to its room. Those that a merge writes or
+        // deletes may be in the free room already, or still.
+        let index = self.history.as_ref().map(|it| &it.index);
+        let stored = bytes - index.map_or(0, Index::table_bytes);
+        let free_bytes = free_bytes.saturating_add(index.map_or(0, Index::obsolete_bytes));
+        let budget = self.disk_bytes.min(stored.saturating_add(free_bytes));
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);
         let is_full = bytes >= budget - budget / MARGIN;

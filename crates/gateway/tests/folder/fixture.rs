@@ -64,6 +64,10 @@ pub fn hash(key: u32) -> KeyHash {
     KeyHash::of(key.to_string().as_bytes())
 }
 
+pub fn request(key: u32, bytes: usize) -> Request {
+    Request::new(Envelope::payment(key.to_string().as_bytes(), ["t"], &vec![7; bytes]).unwrap())
+}
+
 #[derive(Clone)]
 pub struct Log {
     last: FullBlock,
@@ -193,6 +197,8 @@ pub struct Gateway {
     pub is_in_order: bool,
     /// Those of the next key of that list.
     pub predecessors: Predecessors,
+    /// Whether the test runs the merges of its index. Otherwise each round does.
+    pub leaves_merges: bool,
     actions: VecDeque<Action>,
 }
 
@@ -225,6 +231,7 @@ impl Gateway {
             now,
             is_in_order: false,
             predecessors: Vec::new(),
+            leaves_merges: false,
             actions: VecDeque::new(),
         };
         gateway.round().map(|()| gateway)
@@ -233,9 +240,7 @@ impl Gateway {
     /// Takes those of `keys` that are new, each with `bytes` of data, and sends nothing.
     pub fn take(&mut self, keys: impl IntoIterator<Item = u32>, bytes: usize) -> Result<(), Error> {
         for key in keys {
-            let envelope = Envelope::payment(key.to_string().as_bytes(), ["t"], &vec![7; bytes]);
-            let request = Request::new(envelope.unwrap());
-            let tip = self.folder.tip().unwrap();
+            let (request, tip) = (request(key, bytes), self.folder.tip().unwrap());
             if self.folder.get(hash(key))?.is_none()
                 && let Admission::New(number) =
                     self.payer.handle_request(self.now, &request, tip.hash)
@@ -348,7 +353,9 @@ impl Gateway {
             }
         }
         self.folder.commit(running, self.payer.pending())?;
-        while let Some(merge) = self.folder.plan_merge() {
+        while !self.leaves_merges
+            && let Some(merge) = self.folder.plan_merge()
+        {
             self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }
         self.folder.make_room(running, self.payer.horizon())?;

@@ -1,10 +1,13 @@
 //! The budget: batches go first, keys only when they are old enough, and otherwise the folder is full.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Ack, Signature, ValidatorId};
-use tidelog_gateway::folder::Evidence;
+use tidelog_gateway::folder::{Evidence, room_for};
 use tidelog_store::MemoryDisk;
 
 use crate::fixture::*;
@@ -113,6 +116,41 @@ fn a_disk_that_is_smaller_than_the_limit_is_never_filled() {
     let mut gateway = Gateway::open(&disk, Limits { disk_bytes: 1 << 40, ..SMALL }).unwrap();
     assert!(fill(&mut gateway, &disk, &mut log, SMALL.disk_bytes) > 25_000);
     gateway.check(&log).unwrap();
+}
+
+#[test]
+fn every_key_that_is_taken_has_its_room_whenever_it_is_settled_and_merges_run() {
+    for seed in 0..24 {
+        let (disk, mut log, mut random) =
+            (memory(seed), Log::new(), ChaCha8Rng::seed_from_u64(seed));
+        disk.leave_room(SMALL.disk_bytes);
+        let keep = if seed % 2 == 0 { HOUR } else { Duration::ZERO };
+        let mut gateway = Gateway::open(&disk, Limits { disk_bytes: 1 << 40, keep }).unwrap();
+        gateway.finish(&mut log).unwrap();
+        gateway.leaves_merges = true;
+        let (mut planned, mut done, mut next) = (Vec::new(), Vec::new(), 0);
+        while next < 60_000 && (!gateway.folder.usage().is_full || gateway.folder.is_settling()) {
+            match random.random_range(0..6) {
+                0 | 1 if !gateway.folder.usage().is_full => {
+                    let (count, bytes) = *[(2000, 1), (2000, 1), (300, 250), (3, 100_000)]
+                        .choose(&mut random)
+                        .unwrap();
+                    let each = room_for(&request(u32::MAX, bytes));
+                    let (now, horizon) = (gateway.payer.running_time(), gateway.payer.horizon());
+                    gateway.folder.make_room_for(now, horizon, count * each).unwrap();
+                    let count = count.min(gateway.folder.spare_bytes() / each) as u32;
+                    gateway.take(next..next + count, bytes).unwrap();
+                    next += count;
+                }
+                2 => gateway.finish(&mut log).unwrap(),
+                3 => planned.extend(std::iter::from_fn(|| gateway.folder.plan_merge())),
+                4 => done.extend(planned.pop().map(|it| it.run(&AtomicBool::new(false)))),
+                _ => done.drain(..).for_each(|it| gateway.folder.finish_merge(it).unwrap()),
+            }
+        }
+        gateway.finish(&mut log).unwrap();
+        assert!(log.positions.len() == next as usize && next > 30_000, "seed {seed}: {next}");
+    }
 }
 
 #[test]

@@ -169,3 +169,19 @@ async fn on_a_disk_that_is_smaller_than_its_limit_it_never_halts_and_goes_on_onc
     app.pay("new", "", "10").await;
     assert_eq!(app.metric("halts_total").await, 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root and mount, for a small disk"]
+async fn old_batches_leave_a_small_disk_before_a_large_request_is_written_to_it() {
+    let cluster = Cluster::running(4);
+    let _disk = SmallDisk::at(&cluster.path("small"), 20);
+    let (_gateway, app) = start_in(&cluster, "small/gateway", 0, &[]);
+    let data = "x".repeat(990_000);
+    for key in 0..20 {
+        app.pay(&key.to_string(), "", &data).await;
+    }
+    let request =
+        ["a", "b", "c", "d"].map(|key| Payment { data: data.clone().into(), ..payment(key, "") });
+    assert_eq!(states(&app, [request.into()]).await, [[State::Saved; 4]]);
+    assert_eq!(app.metric("halts_total").await, 0);
+}
