@@ -67,7 +67,9 @@ impl Session {
             let kind = wish.unwrap_or_default().kind();
             tokio::select! {
                 _ = checks.tick(), if !pending.is_empty() => {
-                    self.shared.require_receipts(kind).map_err(|_| Rejection::Unavailable(NO_CHECKPOINTS.into()))?;
+                    if let Err(Rejection::Invalid(_)) = self.shared.require_receipts(kind) {
+                        return Err(Rejection::Unavailable(NO_CHECKPOINTS.into()));
+                    }
                 }
                 Ok(()) = windows.changed(), if mailbox.is_some() => {
                     let window = *windows.borrow_and_update();

@@ -129,16 +129,25 @@ impl Shared {
         }))
     }
 
-    /// Fails if a receipt of this `kind` would never come. When a quorum says that it only votes, at most f
-    /// honest validators download, and they cannot certify a checkpoint (rule U6).
+    /// Fails if a receipt of this `kind` may never come. When a quorum says that it only votes, at most f
+    /// honest validators download, and they cannot certify a checkpoint (rule U6). Where validators
+    /// are known to only vote, so may those that have not been heard from.
     pub fn require_receipts(&self, kind: ReceiptKind) -> Result<(), Rejection> {
         if kind == ReceiptKind::Pages {
             return Ok(());
         }
-        let Overview { members, quorum, .. } = (self.overview)();
-        let voters = members.iter().filter_map(|it| it.status.as_ref()).filter(|it| it.vote_only);
-        if voters.count() < quorum as usize {
+        let Overview { members, quorum, agree, .. } = (self.overview)();
+        let says = members.iter().map(|it| it.status.as_ref().map(|it| it.vote_only));
+        let [voters, unheard] =
+            [Some(true), None].map(|it| says.clone().filter(|said| *said == it).count());
+        if voters + unheard < quorum as usize || (voters == 0 && agree == 0) {
             return Ok(());
+        }
+        if voters < quorum as usize {
+            return Err(Rejection::Unavailable(
+                "it has yet to hear that enough validators download the log for compact receipts, so \
+                 nothing was submitted".into(),
+            ));
         }
         Err(Rejection::Invalid(
             "too few validators download the log for compact receipts, so nothing was submitted; ask for \

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use rustix::process::Signal;
 
 use super::{json, log_at};
-use crate::gateway::harness::{committee, position, proven, start, start_in};
+use crate::gateway::harness::{App, committee, position, proven, send, start, start_in};
 use crate::harness::{Cluster, until};
 use crate::runbooks::until_the_cue;
 
@@ -63,6 +63,20 @@ fn no_submission_waits_for_a_checkpoint_that_cannot_come() {
     cluster.start(4);
     cluster.until_ready(4);
     assert_eq!(log_at(&cluster, 4, 0).len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_is_saved_for_a_compact_receipt_that_rests_on_an_unheard_validator() {
+    let mut cluster = Cluster::created_with_mirrors(4, 1);
+    cluster.edit(&cluster.config(2), "\ndata = ", "\nvote_only = false\ndata = ");
+    (0..3).for_each(|node| cluster.start(node));
+    (0..3).for_each(|node| cluster.until_voting(node));
+    let port = App::at(format!("http://127.0.0.1:{}", cluster.client_port(0)));
+    let post = port.http.post(format!("{}/v1/transactions?receipt=compact", port.address));
+    let (status, why) = send(post.body("pay carol")).await;
+    assert!(status == 503 && why.to_string().contains("has yet to hear"), "{status}: {why}");
+    let log = [cluster.submit(0, "pay alice")];
+    assert_eq!(cluster.log(2), log);
 }
 
 #[test]
