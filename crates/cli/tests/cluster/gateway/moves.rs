@@ -1,10 +1,12 @@
 //! A gateway pays with no download, whatever happens to its validator or to itself.
 
+use std::time::Instant;
+
 use futures::future::join_all;
 use rustix::process::Signal;
 
 use super::harness::*;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, TIMEOUT};
 
 /// A running cluster in which nobody downloads the log.
 fn only_voting() -> Cluster {
@@ -24,11 +26,21 @@ async fn restarts_and_a_hung_or_dead_validator_cost_a_lone_gateway_no_download()
     app.pay("first", "", "10").await;
     let keys = |name: &str| Vec::from_iter((0..20).map(|it| format!("{name} {it}")));
 
-    cluster.signal(0, Signal::STOP);
-    join_all(keys("hung").iter().map(|key| app.pay(key, "", "10"))).await;
-    assert!(app.metric("hedges_total").await > 0);
-    cluster.signal(0, Signal::CONT);
-    cluster.until_voting(0);
+    // It may choose another carrier by itself, and then has nothing to send again.
+    let began = Instant::now();
+    for round in 0.. {
+        let carrier = app.metric("carrier").await as usize;
+        let hedges = app.metric("hedges_total").await;
+        pause(cluster.process_id(carrier));
+        join_all(keys(&format!("hung {round}")).iter().map(|key| app.pay(key, "", "10"))).await;
+        let has_hedged = app.metric("hedges_total").await > hedges;
+        cluster.signal(carrier, Signal::CONT);
+        cluster.until_voting(carrier);
+        if has_hedged {
+            break;
+        }
+        assert!(began.elapsed() < TIMEOUT, "no batch was sent again");
+    }
 
     let unanswered = keys("killed").into_iter().map(|key| send(app.post(&key, "", "10")));
     let unanswered = tokio::spawn(join_all(unanswered));
