@@ -162,6 +162,25 @@ impl Chains {
             .map_err(|lie| lie.by(validator))
     }
 
+    /// The same from whichever node answers first.
+    pub(crate) async fn fetch_batch_among_many(&self, slot: Slot) -> Result<JudgedBatch, Error> {
+        let request =
+            BatchRequest { slot: slot.0, body: true, spare_acks: true, descendants: false };
+        let ask = |source, stub| async move {
+            let answer = get_batch(numbered(source), stub, request).await?;
+            let committee = self.validators.epochs.committee()?;
+            let judged =
+                read_order(slot, answer.order).and_then(|it| judge(&committee, it, answer.body));
+            judged.map_err(|lie| lie.by(numbered(source)))
+        };
+        let judged = first_answer(&self.validators, || self.validators_then_mirrors(), ask).await?;
+        match self.confirms(&judged.order).await? {
+            true => Ok(judged),
+            // That node has made its block up. With acks, a lie is found while others can still be asked.
+            false => self.fetch_batch(slot).await,
+        }
+    }
+
     /// Succeeds only if the block of `order` is an ancestor of one that has f + 1 acks.
     async fn prove_block(&self, validator: ValidatorId, order: &OrderProof) -> Result<(), Error> {
         let ask = |stub| descendants(&self.validators.epochs, validator, stub, order.slot);

@@ -9,12 +9,13 @@ use tidelog_api::{
     MAX_SMALL_RESPONSE_BYTES, Overview, ReadRequest, ReceiptRequest, Status, StatusRequest,
 };
 use tidelog_core::{
-    Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Proof, Receipt,
-    Signers, Slot, Timestamp, ValidatorId, Verifier,
+    Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Receipt, Signers,
+    Slot, Timestamp, ValidatorId, Verifier,
 };
 use tokio::time::timeout;
 
-use crate::chains::{Chains, ProvenBlocks};
+use crate::chains::Chains;
+use crate::confirmation::Confirmed;
 use crate::connection::{Stub, answered};
 use crate::members::numbered;
 use crate::race::first_answer;
@@ -41,7 +42,7 @@ pub enum Right {
 pub struct Client {
     validators: Validators,
     head: Head,
-    confirmed: ProvenBlocks,
+    confirmed: Confirmed,
 }
 
 impl Client {
@@ -203,18 +204,9 @@ impl Client {
     }
 
     /// Succeeds if the keys of the newest epoch prove all that `receipt` says. Unlike renewing, that needs no checkpoint.
-    /// Many page receipts are confirmed fastest in the order of the log, since one answer then serves hundreds of blocks.
+    /// Many receipts are confirmed fastest in the order of the log, since one answer then serves hundreds of blocks.
     pub async fn confirm(&self, receipt: &Receipt) -> Result<(), Error> {
-        let holds = match &receipt.proof {
-            Proof::Compact { .. } => {
-                fresh_acks::agree(receipt, &self.find_receipt(None, receipt.position()).await?)
-            }
-            Proof::Pages { order, .. } | Proof::Whole { order, .. } => {
-                let chains = Chains::sharing(self.validators.clone(), self.confirmed.clone());
-                chains.confirms(order).await? && self.cluster().verify(receipt).is_ok()
-            }
-        };
-        holds.then_some(()).ok_or(Error::Forged(receipt.position()))
+        self.confirmed.confirm(&self.validators, receipt).await
     }
 
     async fn find_receipt(

@@ -40,7 +40,7 @@ pub(crate) async fn renew(validators: &Validators, mut receipt: Receipt) -> Resu
 
 /// Whether two receipts of one position say the same. A forger could also give a true transaction another payer or time,
 /// or call its time checked, on which a payment with a deadline depends.
-pub(crate) fn agree(one: &Receipt, other: &Receipt) -> bool {
+fn agree(one: &Receipt, other: &Receipt) -> bool {
     let said = |it: &Receipt| (it.transaction.clone(), it.kind(), it.slot_time());
     said(one) == said(other)
 }

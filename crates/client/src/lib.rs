@@ -32,6 +32,7 @@ mod carrier;
 mod chains;
 mod charters;
 mod client;
+mod confirmation;
 mod congestion;
 mod connection;
 mod counting;

@@ -136,6 +136,8 @@ impl Proofs {
 }
 
 impl Surroundings for Proofs {
+    const KEEPS_UP: bool = true;
+
     async fn connect(&self, _: &Cluster) -> anyhow::Result<Client> {
         Ok(self.client.clone())
     }

@@ -8,6 +8,10 @@ use tidelog_core::{Cluster, NodeId, Signers};
 
 /// What differs between the programs that judge.
 pub trait Surroundings {
+    /// Whether its client follows the handovers by itself. A receipt is then confirmed by the keys
+    /// that a new one would be believed by, with no barrier to prove those the present ones.
+    const KEEPS_UP: bool = false;
+
     /// A client that may read `cluster`.
     fn connect(&self, cluster: &Cluster) -> impl Future<Output = Result<Client>>;
     /// The nodes of `cluster` whose attestations count, unless those are its listed mirrors.

@@ -31,7 +31,11 @@ impl<S: Surroundings> Judge<'_, S> {
         if !self.must_confirm(epoch) {
             return Ok(false);
         }
-        let confirmed = async { Ok(self.present_client().await?.confirm(receipt).await?) }.await;
+        let client = match S::KEEPS_UP {
+            true => self.surroundings.connect(&self.cluster).await,
+            false => self.present_client().await,
+        };
+        let confirmed = async { Ok(client?.confirm(receipt).await?) }.await;
         confirmed.map(|()| true).map_err(|error| self.unconfirmed(Doubt::Epoch(epoch), &error))
     }
 

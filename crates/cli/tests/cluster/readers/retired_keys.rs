@@ -9,7 +9,7 @@ use tidelog_core::{
 use tidelog_node::config::{KeyFile, read_secret};
 
 use crate::clocks::{Clocked, at, timestamp_at};
-use crate::gateway::harness::committee;
+use crate::gateway::harness::{committee, insist, start_with};
 use crate::harness::{Cluster, until};
 use crate::signing::{Writer, payment};
 
@@ -228,4 +228,35 @@ fn a_proof_that_found_no_room_on_the_disk_is_not_forgotten() {
     until("it has read in epoch 1", || read.output().unwrap().status.success());
     let refusal = cluster.refusal(&["verify", "old.json", &offline(&cluster)]);
     assert!(refusal.contains("the stored proof of epoch 1 is damaged"), "{refusal}");
+}
+
+/// Each request for a receipt or a barrier costs a node its turn at old blocks, or the log a slot.
+#[tokio::test(flavor = "multi_thread")]
+async fn many_compact_receipts_of_retired_keys_cost_one_download_and_a_gateway_no_barrier() {
+    let cluster = Cluster::running(4);
+    let lines = String::from_iter((0..2000).map(|it| format!("line {it}\n")));
+    cluster.piped(&["submit", "--lines", "-", "--receipt", "all.json"], lines.as_bytes());
+    retire_two_keys(&cluster, || ());
+    let sent = || {
+        let metrics = cluster.get(0, "/metrics").1;
+        let line =
+            metrics.lines().find_map(|it| it.strip_prefix("tidelog_client_sent_bytes_total "));
+        line.unwrap().parse::<usize>().unwrap()
+    };
+    let before = sent();
+    assert_eq!(cluster.ok(&["verify", "all.json", "--via", "0"]).lines().count(), 2000);
+    // A receipt for each would take over 2 MB.
+    assert!(sent() - before < 500_000);
+
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let (receipts, slots) = (fs::read_to_string(cluster.path("all.json")).unwrap(), || {
+        cluster.status(0)["ordered"].as_u64().unwrap()
+    });
+    let verify =
+        |receipt: String| app.http.post(format!("{}/v1/verify", app.address)).body(receipt);
+    let before = slots();
+    for receipt in receipts.lines().take(200) {
+        assert_eq!(insist(verify(receipt.into())).await.0, 200);
+    }
+    assert!(slots() - before < 100);
 }
