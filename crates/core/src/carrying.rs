@@ -46,7 +46,9 @@ pub struct Advice {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DropReason {
     /// The validator does not list the key, or the signature, the framing or the roots are wrong.
-    #[error("its key, signature, framing or roots do not hold in the validator's cluster")]
+    #[error(
+        "it does not fit that validator's charter, which is usual for a moment while a charter changes the account's keys"
+    )]
     Invalid,
     /// It is larger than the lane's quota allows.
     #[error("it is larger than the lane's quota allows; take over, and send smaller batches")]

@@ -319,7 +319,8 @@ fn greet(args: &Args, cluster: &Cluster, gateway_said: Option<String>) {
     if file != Path::new(DEFAULT_CLUSTER_FILE) {
         STDOUT.line(format_args!("  export TIDELOG_CLUSTER={}", file.display()));
     }
-    STDOUT.line(format_args!("  {tidelog} submit \"pay alice 10\" --receipt r.json"));
+    STDOUT
+        .line(format_args!("  {tidelog} submit \"pay alice 10\" --key invoice-1 --receipt r.json"));
     STDOUT.line(format_args!("  {tidelog} verify r.json"));
     STDOUT.line(format_args!("  {tidelog} read --from 0 --follow"));
     STDOUT.line(format_args!("  {tidelog} status"));

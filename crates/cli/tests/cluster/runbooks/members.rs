@@ -315,6 +315,8 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
     until("the leaver may go", || firms.run(&ask).contains("may be switched off"));
     assert!(newcomer.terminate().success());
     app.pay("third", "", "30").await;
+    let said = gateway::logged(&firms.cluster);
+    assert!(!said.contains("dropped a batch"), "{said}");
 
     // An empty folder reads the chain through all three codes.
     let (_standby, standby) = gateway::start_in(&firms.cluster, "standby", 1, &[]);
