@@ -42,7 +42,9 @@ pub use mirrors::{
 };
 pub use new_coin::NewCoin;
 pub use parties::{EnrolledParty, new_view_key};
-pub use payers::{EnrolledPayer, enrol_payer, gather_payers};
+pub use payers::{
+    DeviceSigner, EnrolledPayer, enrol_payer, enrol_payer_with_devices, gather_payers,
+};
 pub use remark::Remark;
 pub use roster::{Application, enrol};
 pub use steps::{Founded, Founder};

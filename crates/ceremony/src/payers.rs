@@ -11,14 +11,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Account, FileError, NumberedKey, Parties, Party, Payer, Payers, ViewPublicKey, is_name,
-    read_toml,
+    Account, FileError, NumberedKey, Parties, Party, Payer, PayerPublicKey, Payers, Signature,
+    ViewPublicKey, is_name, read_toml,
 };
-use tidelog_node::found::{AccountKeys, add_view_keys, cannot_write, write_file};
+use tidelog_node::found::{AccountKeys, PAYER_KEY_FILE, add_view_keys, cannot_write, write_file};
 
 use crate::listing::files_in;
 use crate::parties::{self, account_folder, new_party};
-use crate::signatures::{is_signed, sign};
+use crate::signatures::{framed, is_signed, sign};
 
 /// Sets the signature of a `.payer` file apart from all else that its key signs.
 const NAMESPACE: &[u8] = b"tidelog/ceremony/1/payer";
@@ -52,7 +52,16 @@ pub struct EnrolledPayer {
     /// The public file, for all members.
     pub file: PathBuf,
     /// For each account, the key to pay with. Its spares and the payer's view key lie beside it.
+    /// There is no such file where a device has the key.
     pub keys: Vec<PathBuf>,
+}
+
+/// An account's first key, where a device has made that and keeps it.
+pub struct DeviceSigner<'a> {
+    /// The half that the charter will list.
+    pub public: PayerPublicKey,
+    /// Signs a message by pure Ed25519, or says why it has not.
+    pub sign: &'a dyn Fn(&[u8]) -> Result<Signature, String>,
 }
 
 /// Makes the keys of a payer in `folder`, and writes their public half to `exchange`. With several
@@ -65,6 +74,30 @@ pub fn enrol_payer(
     spares: u8,
     topics: &[String],
 ) -> Result<EnrolledPayer, FileError> {
+    enrol(folder, exchange, name, &Vec::from_iter((0..accounts).map(|_| None)), spares, topics)
+}
+
+/// The same with one account for each of `devices`. Only the spares and the view key are files.
+pub fn enrol_payer_with_devices(
+    folder: &Path,
+    exchange: &Path,
+    name: &str,
+    devices: &[DeviceSigner],
+    spares: u8,
+    topics: &[String],
+) -> Result<EnrolledPayer, FileError> {
+    enrol(folder, exchange, name, &Vec::from_iter(devices.iter().map(Some)), spares, topics)
+}
+
+/// It writes nothing unless every device has signed.
+fn enrol(
+    folder: &Path,
+    exchange: &Path,
+    name: &str,
+    accounts: &[Option<&DeviceSigner>],
+    spares: u8,
+    topics: &[String],
+) -> Result<EnrolledPayer, FileError> {
     if !is_name(name) {
         let remedy = "use 1 to 40 letters, digits, - and _";
         return Err(FileError::new(exchange, format!("{name:?} is no name for a payer"), remedy));
@@ -74,22 +107,35 @@ pub fn enrol_payer(
         let remedy = "choose another name; one payer can have several --accounts";
         return Err(FileError::new(&file, "that name is taken", remedy));
     }
-    let secrets = Vec::from_iter((0..accounts).map(|_| AccountKeys::new(spares, &mut rand::rng())));
+    let secrets =
+        Vec::from_iter(accounts.iter().map(|_| AccountKeys::new(spares, &mut rand::rng())));
     let (view_key, party) = new_party(folder, name, topics)?;
+    let mut public = Vec::from_iter(secrets.iter().map(AccountKeys::public));
+    for (keys, device) in public.iter_mut().zip(accounts) {
+        keys[0].public = device.map_or(keys[0].public, |it| it.public);
+    }
+    let terms = terms(&party, &public);
+    let mut account = Vec::new();
+    for ((key, secret), device) in public.into_iter().zip(&secrets).zip(accounts) {
+        let failed = |why| FileError::new(&file, why, "see to the HSM, and run this again");
+        let signature = match device {
+            Some(device) => (device.sign)(&framed(NAMESPACE, &terms)).map_err(failed)?.0,
+            None => sign(&secret.first().secret, NAMESPACE, &terms),
+        };
+        account.push(AccountEntry { signature, key });
+    }
+
     let write = |(place, keys): (usize, &AccountKeys)| {
-        let own = if accounts == 1 { folder.into() } else { account_folder(folder, place) };
-        let path = keys.write(&own)?;
-        add_view_keys(&own, std::slice::from_ref(&view_key)).map(|_| path)
+        let own = if accounts.len() == 1 { folder.into() } else { account_folder(folder, place) };
+        match accounts[place] {
+            Some(_) => keys.write_spares(&own)?,
+            None => drop(keys.write(&own)?),
+        }
+        add_view_keys(&own, std::slice::from_ref(&view_key)).map(|_| own.join(PAYER_KEY_FILE))
     };
     let keys = secrets.iter().enumerate().map(write).collect::<Result<_, _>>()?;
     add_view_keys(folder, &[view_key])?;
-
-    let terms = terms(&party, &Vec::from_iter(secrets.iter().map(AccountKeys::public)));
-    let entry = |keys: &AccountKeys| {
-        let signature = sign(&keys.first().secret, NAMESPACE, &terms);
-        AccountEntry { signature, key: keys.public() }
-    };
-    let (account, Party { view_key, topics, .. }) = (secrets.iter().map(entry).collect(), party);
+    let Party { view_key, topics, .. } = party;
     let text = toml::to_string(&PayerFile { view_key, topics, account });
     write_file(&file, text.map_err(|error| cannot_write(&file, error))?)?;
     Ok(EnrolledPayer { file, keys })

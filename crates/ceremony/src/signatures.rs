@@ -10,6 +10,11 @@ pub(crate) fn sign(seed: &[u8; 32], namespace: &[u8], message: &[u8]) -> [u8; 64
     signer.sign(namespace, message).encode()[..].try_into().expect("a signature is 64 bytes")
 }
 
+/// What a device must sign by pure Ed25519, to make the signature that [`sign`] would.
+pub(crate) fn framed(namespace: &[u8], message: &[u8]) -> Vec<u8> {
+    commonware_utils::union_unique(namespace, message)
+}
+
 /// Whether `signature` is that of the public `key` on `message`.
 pub(crate) fn is_signed(
     key: &[u8; 32],

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Beat, CarryEvent, Counting, Digest, PayerHeader, PayerSigner, Room, SealError, SignedBatch,
-    Term, Timestamp, ValidatorId, Verifier, ViewKeyring,
+    Beat, CarryEvent, Counting, Digest, PayerHeader, PayerSigner, Room, SealError, Signature,
+    SignedBatch, Term, Timestamp, ValidatorId, Verifier, ViewKeyring,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
@@ -18,7 +18,7 @@ use crate::policy::{
 };
 use crate::rules::{
     Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
-    Reader, Retention, Size, Stated, WINDOW, Writer,
+    Reader, Retention, Size, Stated, WINDOW, Writer, is_blank,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -251,6 +251,17 @@ impl Payer {
         self.network.set_validators(validators);
         // Every stream names its batches by the former code.
         self.carriers.start_afresh(&mut self.network);
+    }
+
+    /// The digest that it needs signed next, if its signer has no secret.
+    pub fn wanted_signature(&self) -> Option<Digest> {
+        self.writer.blank()
+    }
+
+    /// Takes the verified signature on a digest that it has wanted.
+    pub fn handle_signature(&mut self, now: Duration, digest: Digest, signature: Signature) {
+        self.handle_timeout(now);
+        self.writer.fill_in(digest, signature);
     }
 
     /// Takes news of a stream of batches.
@@ -720,9 +731,10 @@ fn outstanding<'a>(writer: &'a Writer, reader: &Reader) -> Outstanding<'a> {
     if let Some((digest, takeover)) = writer.takeover()
         && term < Some(takeover.header.part.term)
     {
+        let is_takeover = !is_blank(takeover);
         return Outstanding {
-            batches: vec![(*digest, takeover)],
-            is_takeover: true,
+            batches: Vec::from_iter(is_takeover.then_some((*digest, takeover))),
+            is_takeover,
             counted: 0,
             room,
         };
@@ -732,6 +744,8 @@ fn outstanding<'a>(writer: &'a Writer, reader: &Reader) -> Outstanding<'a> {
         !reader.has_successor_of(&header.part.previous) && term <= Some(header.part.term)
     };
     let all = writer.unanswered().iter().map(|it| (it.digest, &it.signed));
+    // The policy sees no blank batch, or it would blame the carriers for a slow device.
+    let all = all.take_while(|(_, it)| !is_blank(it));
     let is_outdated = writer.is_outdated();
     let batches = Vec::from_iter(all.filter(|(_, it)| !is_outdated && is_open(it)));
     let height = |header: &PayerHeader| header.part.context.map(|it| it.height);

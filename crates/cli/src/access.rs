@@ -9,13 +9,14 @@
 //! not given, and so does its token.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, LOST_PROOF_ADVICE, Options, ProofStore, Right, STALE_FILE_ADVICE,
-    Via, has_left, mirror_number, nodes_called,
+    Client, Credentials, Error, LOST_PROOF_ADVICE, MemberKeys, Options, ProofStore, Right,
+    STALE_FILE_ADVICE, Via, has_left, mirror_number, nodes_called,
 };
 use tidelog_core::{Cluster, NodeId, ValidatorId};
 use tidelog_daemon::log::STDERR;
@@ -56,6 +57,8 @@ pub struct Access {
     /// folder with 0.pem for validator 0, and so on
     #[arg(long, env = "TIDELOG_CA", value_name = "PATH")]
     ca: Option<PathBuf>,
+    #[arg(skip)]
+    member_keys: Option<Arc<MemberKeys>>,
 }
 
 impl Access {
@@ -179,6 +182,11 @@ impl Access {
         self.unnamed()
     }
 
+    /// The same for a command that is also admitted by these `keys`. Only TLS can prove them.
+    pub fn with_keys(&self, keys: Arc<MemberKeys>) -> Self {
+        Self { member_keys: self.ca.is_some().then_some(keys), ..self.clone() }
+    }
+
     /// Whether the user has chosen the node to ask.
     pub fn names_a_node(&self) -> bool {
         self.via.is_some() || self.node.is_some()
@@ -245,7 +253,7 @@ impl Access {
             );
             return Ok(client);
         }
-        if self.node.is_none() && self.identity.is_some() {
+        if self.node.is_none() && (self.identity.is_some() || self.member_keys.is_some()) {
             return self.client_of_whoever_admits(cluster, options, needs, stays).await;
         }
         self.client_of_all(
@@ -347,8 +355,10 @@ impl Access {
         needs: &'static [Right],
         stays: bool,
     ) -> Result<Client> {
-        let proofs = options.proofs.clone();
-        let scout = self.client_of_all(cluster, Options { proofs, ..Options::default() })?;
+        // A key of the charter is welcome everywhere, so only a certificate can show which validator is the firm's own.
+        let member_keys = self.member_keys.clone().filter(|_| self.identity.is_none());
+        let for_scout = Options { proofs: options.proofs.clone(), ..Options::default() };
+        let scout = Self { member_keys, ..self.clone() }.client_of_all(cluster, for_scout)?;
         let all = Vec::from_iter(cluster.thresholds().validators());
         let found = if stays {
             Welcomes::ask(&scout, &all, needs).await
@@ -387,6 +397,7 @@ impl Access {
         let Self { token_file, identity, ca, .. } = self;
         let credentials =
             Credentials::read(token_file.as_deref(), identity.as_deref(), ca.as_deref())?;
+        let credentials = Credentials { member_keys: self.member_keys.clone(), ..credentials };
         let proofs = options.proofs.or_else(|| state::proofs(None));
         Ok(Client::of(cluster.clone(), Options { credentials, proofs, ..options })?)
     }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use indicatif::{DecimalBytes, HumanCount};
 use tidelog_ceremony::{
     Application, Founded, Founder, MirrorChange, NewCoin, change_mirrors, enrol, enrol_mirror,
-    enrol_payer, gather_payers, mirrors_fingerprint,
+    enrol_payer, enrol_payer_with_devices, gather_payers, mirrors_fingerprint,
 };
 use tidelog_core::{
     Addresses, Cluster, LaneRates, Mirrors, Node, NodeId, Operator, Party, Payers, Rules,
@@ -16,6 +16,7 @@ use tidelog_core::{
 use tidelog_node::found::add_payers;
 
 use crate::key_retention;
+use crate::payer_key_choice::with_devices;
 
 const DAY_SECONDS: u64 = 86_400;
 
@@ -69,6 +70,10 @@ enum Step {
         /// How many accounts it has. Each is served by gateways of its own
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
         accounts: u16,
+        /// Make no key to pay with, and list the one in an HSM that has this pkcs11: URI. Repeat it
+        /// for each further account
+        #[arg(long, value_name = "URI", conflicts_with = "accounts")]
+        payer_key: Vec<PathBuf>,
         /// How many spare keys each account has, to keep offline
         #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..Payers::MAX_KEYS as i64))]
         spares: u8,
@@ -150,16 +155,25 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             };
             hand_over(&enrol(&dir, &exchange, application)?, "deal");
         }
-        Step::Payer { name, accounts, spares, topic } => {
-            let payer = enrol_payer(&dir, &exchange, &name, accounts, spares, &topic)?;
+        Step::Payer { name, accounts, payer_key, spares, topic } => {
+            let payer = match &payer_key[..] {
+                [] => enrol_payer(&dir, &exchange, &name, accounts, spares, &topic)?,
+                uris => with_devices(uris, |devices| {
+                    enrol_payer_with_devices(&dir, &exchange, &name, devices, spares, &topic)
+                })??,
+            };
             println!("{}", payer.file.display());
             eprintln!(
                 "Give that file to every member. Move the spare keys in {} offline. Back up view.keys \
                  there, without which the payer cannot read its own payments.",
                 dir.display()
             );
-            for key in payer.keys {
-                eprintln!("An account pays through: tidelog gateway --payer-key {}", key.display());
+            for (place, file) in payer.keys.iter().enumerate() {
+                let view_keys = file.with_file_name(tidelog_core::ViewKeyFile::NAME);
+                let key = payer_key.get(place).map_or(file.display().to_string(), |uri| {
+                    format!("'{}' --view-keys {}", uri.display(), view_keys.display())
+                });
+                eprintln!("An account pays through: tidelog gateway --payer-key {key}");
             }
         }
         Step::AddPayers { cluster } => {

@@ -3,14 +3,16 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::process::{Resource, getrlimit, setrlimit};
-use tidelog_client::{Options, Right};
-use tidelog_core::{Protocol, Verifier};
+use tidelog_client::{KeyHolder, MemberKeys, Options, Right};
+use tidelog_core::{PayerKey, Protocol, Verifier};
 use tidelog_daemon::log::STDOUT;
-use tidelog_gateway::{Config, Gateway, Listen, Paying};
+use tidelog_gateway::{Config, Gateway, Listen, Paying, SigningKey};
+use tidelog_hsm::Device;
 use tidelog_node::config::read_secret;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -18,6 +20,7 @@ use crate::access::Access;
 use crate::charter::wait::until_protocol;
 use crate::daemon::Daemon;
 use crate::mirror_choice::MirrorChoice;
+use crate::payer_key_choice::PayerKeyChoice;
 use crate::state;
 use crate::view_key_choice::ViewKeyChoice;
 
@@ -41,8 +44,8 @@ pub struct Args {
     /// Where applications reach it. Off loopback it needs --listen-identity, and --applications or --listen-token-file
     #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
     listen: SocketAddr,
-    /// The key of the account from which it pays. Without one it only reads
-    #[arg(long, value_name = "FILE", requires = "dir")]
+    /// The key of the account from which it pays: a file, or the pkcs11: URI of a key in an HSM. Without one it only reads
+    #[arg(long, value_name = "FILE", requires = "dir", overrides_with = "payer_key")]
     payer_key: Option<PathBuf>,
     /// Its folder, in which it remembers keys. An empty one is filled from the log
     #[arg(long)]
@@ -120,7 +123,18 @@ pub async fn run(args: Args) -> Result<()> {
     let proofs = state::proofs(args.dir.clone());
     let cluster = args.access.load_with(proofs.as_ref())?;
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
-    let key = args.payer_key.as_deref().map(read_secret).transpose()?;
+    let (mut key_file, mut key, mut device) = (None, None::<PayerKey>, None);
+    match args.payer_key.as_deref().map(PayerKeyChoice::parse).transpose()? {
+        Some(PayerKeyChoice::File(path)) => {
+            (key, key_file) = (Some(read_secret(&path)?), Some(path))
+        }
+        Some(PayerKeyChoice::Device(uri)) => tokio::select! {
+            () = &mut stop => return Ok(()),
+            started = Device::start(uri) => device = Some(started?),
+        },
+        None => {}
+    }
+    let pays = args.payer_key.is_some();
     let memos = args.dir.as_ref().map(|dir| dir.join(state::MEMOS));
     let disk_bytes = u64::from(args.disk_mb) * MB;
     // Only unsigned payments need memos.
@@ -129,16 +143,19 @@ pub async fn run(args: Args) -> Result<()> {
         false => Options::default().memo_bytes.min(disk_bytes / MEMO_SHARE),
     };
     let options = Options { remembered_payments, memos, memo_bytes, proofs, ..Options::default() };
-    let beside = args.payer_key.as_deref().into_iter().chain([&*args.access.cluster]);
+    let beside = key_file.as_deref().into_iter().chain([&*args.access.cluster]);
     let options = args.view_keys.apply(beside, options)?;
-    let needs: &[Right] =
-        if key.is_some() { &[Right::Submit, Right::Read] } else { &[Right::Read] };
+    let holder = key.clone().map(|it| Arc::new(it) as Arc<dyn KeyHolder>);
+    let holder = holder.or(device.as_ref().map(Device::holder));
+    let keys = MemberKeys::new(holder, options.view_keys.clone(), options.view_key_files.clone());
+    let access = args.access.with_keys(keys);
+    let needs: &[Right] = if pays { &[Right::Submit, Right::Read] } else { &[Right::Read] };
     let client = tokio::select! {
         () = &mut stop => return Ok(()),
-        client = args.mirrors.client(&args.access, &cluster, options, needs, true) => client?,
+        client = args.mirrors.client(&access, &cluster, options, needs, true) => client?,
     };
     // The folder must stay as the earlier release has left it, for as long as that may be needed again.
-    if key.is_some() {
+    if pays {
         tokio::select! {
             () = &mut stop => return Ok(()),
             _ = until_protocol(&client, Protocol::CURRENT) => {}
@@ -151,7 +168,36 @@ pub async fn run(args: Args) -> Result<()> {
         applications: args.applications,
     };
     let scheme = if listen.identity.is_some() { "https" } else { "http" };
-    let paying = key.zip(args.dir).map(|(key, folder)| Paying {
+    let signers = args.mirrors.options(&client.cluster())?.signers;
+    let config = |paying| Config {
+        listen: listen.clone(),
+        paying,
+        signers: signers.clone(),
+        audit_log: args.audit_log.clone(),
+    };
+    let announce = |gateway: &Gateway| {
+        let url = format!("{scheme}://{}", gateway.address());
+        match args.access.json {
+            true => STDOUT.line(format_args!("{}", serde_json::json!({ "serves_at": url }))),
+            false => STDOUT.line(format_args!("The gateway serves at {url}")),
+        }
+    };
+    let mut key = key.map(SigningKey::InMemory);
+    if let Some(device) = &device {
+        let stand_in = async {
+            let gateway = Gateway::open(client.clone(), config(None)).await?;
+            announce(&gateway);
+            let reloads = signal(SignalKind::hangup())?;
+            anyhow::Ok(gateway.standing_in_for(device).serve(reloads).await)
+        };
+        tokio::select! {
+            biased;
+            () = &mut stop => return Ok(()),
+            found = device.key() => key = Some(SigningKey::Device(found)),
+            forked = stand_in => return Err(forked?.into()),
+        }
+    }
+    let paying = key.zip(args.dir.clone()).map(|(key, folder)| Paying {
         key,
         folder,
         disk_bytes: disk_bytes - memo_bytes,
@@ -160,11 +206,8 @@ pub async fn run(args: Args) -> Result<()> {
         needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
         forgets_earlier_keys: args.forget_earlier_keys,
     });
-    let signers = args.mirrors.options(&client.cluster())?.signers;
-    let gateway =
-        Gateway::open(client, Config { listen, paying, signers, audit_log: args.audit_log })
-            .await?;
-    STDOUT.line(format_args!("The gateway serves at {scheme}://{}", gateway.address()));
+    let gateway = Gateway::open(client, config(paying)).await?;
+    announce(&gateway);
     tokio::select! {
         () = stop => Ok(()),
         forked = gateway.serve(reloads) => Err(forked.into()),

@@ -16,6 +16,7 @@ mod key_retention;
 mod mirror;
 mod mirror_choice;
 mod node;
+mod payer_key_choice;
 mod read;
 mod secrets;
 mod state;

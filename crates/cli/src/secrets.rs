@@ -5,7 +5,7 @@ use clap::{ArgMatches, Command, Parser, value_parser};
 use tidelog_core::shows_secret;
 
 const REMEDY: &str = "remedy: give a key by the path of its file, and a URL without a user or password. \
-                      A token goes in a file too, as for --token-file";
+                      A token or a PIN goes in a file too, as for --token-file or `pin-source`";
 
 /// Parses the command line and the environment. It exits as usual for help, and for any other mistake.
 pub fn parse<T: Parser>() -> Result<T> {

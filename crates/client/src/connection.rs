@@ -23,6 +23,7 @@ use tower::{BoxError, service_fn};
 use crate::Error;
 use crate::congestion::with_bbr;
 use crate::dialer::Dialer;
+use crate::key_proof::MemberKeys;
 use crate::meter::{Arrived, Metered, Observer};
 use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, server_name};
 
@@ -37,11 +38,14 @@ const WINDOW_BYTES: u32 = 4 << 20;
 #[derive(Clone, Default)]
 pub struct Credentials {
     /// The token for the home validator, sent only over TLS or loopback. No other validator is shown it,
-    /// since whoever has seen a token can use it. To fail over to locked ports, a client needs `identity`.
+    /// since whoever has seen a token can use it. To fail over to locked ports, a client needs `identity` or `member_keys`.
     /// One from [`new_token`](crate::new_token) goes only to the node that it was made for, or to a URL in `via`.
     pub token: Option<String>,
     /// A client certificate with its key.
     pub identity: Option<Identity>,
+    /// Keys of the charter, which admit it at every port that has TLS. A port goes by them only if it
+    /// lists neither the token nor the certificate. They are not used with `own_tls`.
+    pub member_keys: Option<Arc<MemberKeys>>,
     /// The certificates, in PEM, that `https` addresses are trusted by. One that is no authority's
     /// vouches only for the host that it names. They are refused if that leaves a doubt whose port it is.
     pub ca_pem: Option<Vec<u8>>,
@@ -135,8 +139,15 @@ impl Connection {
         credentials: &Credentials,
         is_home: bool,
     ) -> Result<Self, Error> {
-        let Credentials { token, identity, ca_pem, ca_pem_by_validator, ca_folder, own_tls } =
-            credentials;
+        let Credentials {
+            token,
+            identity,
+            member_keys,
+            ca_pem,
+            ca_pem_by_validator,
+            ca_folder,
+            own_tls,
+        } = credentials;
         let (token, identity) = (token.as_deref().filter(|_| is_home), identity.as_ref());
         // No port takes a user or a password, and errors quote the address.
         let scheme = address.split_inclusive("://").next().filter(|it| it.ends_with("://"));
@@ -160,7 +171,10 @@ impl Connection {
             let host = uri.host().unwrap_or_default();
             if uri.scheme_str() == Some("https") {
                 let trust = trust.ok_or_else(|| wrong(&"TLS needs the certificates to trust"))?;
-                tls = Some(Tls::to(host, trust, identity).map_err(|error| wrong(&error))?);
+                tls = Some(
+                    Tls::to(host, trust, identity, member_keys.as_ref())
+                        .map_err(|error| wrong(&error))?,
+                );
             } else if token.is_some() && !is_loopback(host) {
                 return Err(wrong(&"the token would travel in plain text; use https"));
             }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tidelog_core::{NodeId, read_text};
+use tidelog_core::{KEY_PROOF_ALPN, NodeId, read_text};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::CryptoProvider;
@@ -18,6 +18,7 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore};
 
+use crate::key_proof::MemberKeys;
 use crate::trust;
 
 /// A connection, with or without TLS.
@@ -65,6 +66,7 @@ impl Identity {
 pub(crate) struct Tls {
     connector: TlsConnector,
     host: ServerName<'static>,
+    keys: Option<Arc<MemberKeys>>,
 }
 
 impl Tls {
@@ -72,6 +74,7 @@ impl Tls {
         host: &str,
         trust: Trust,
         identity: Option<&Identity>,
+        keys: Option<&Arc<MemberKeys>>,
     ) -> Result<Arc<dyn Handshake>, Box<dyn Error>> {
         let (name, host) = (host, server_name(host).ok_or("no certificate can name this host")?);
         let mut roots = RootCertStore::empty();
@@ -80,9 +83,10 @@ impl Tls {
             Trust::File(path) => match read_text(path) {
                 Ok(pem) => certificates(pem.as_bytes())?,
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                    let untrusting = Self::to(name, Trust::Own(&[]), identity)?;
+                    let untrusting = Self::to(name, Trust::Own(&[]), identity, keys)?;
                     let (host, path, identity) = (name.into(), path.into(), identity.cloned());
-                    return Ok(Arc::new(AwaitingFile { host, path, identity, untrusting }));
+                    let keys = keys.cloned();
+                    return Ok(Arc::new(AwaitingFile { host, path, identity, keys, untrusting }));
                 }
                 Err(error) => return Err(format!("cannot read {}: {error}", path.display()).into()),
             },
@@ -102,15 +106,21 @@ impl Tls {
             }
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = vec![b"h2".into()];
-        Ok(Arc::new(Self { connector: Arc::new(config).into(), host }))
+        config.alpn_protocols = keys.map(|_| KEY_PROOF_ALPN.into()).into_iter().collect();
+        config.alpn_protocols.push(b"h2".into());
+        Ok(Arc::new(Self { connector: Arc::new(config).into(), host, keys: keys.cloned() }))
     }
 }
 
 impl Handshake for Tls {
     fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>> {
         let connecting = self.connector.connect(self.host.clone(), socket);
-        Box::pin(async { Ok(Box::new(connecting.await?) as _) })
+        Box::pin(async {
+            Ok(match &self.keys {
+                Some(keys) => Box::new(keys.prove(connecting.await?).await?) as _,
+                None => Box::new(connecting.await?) as _,
+            })
+        })
     }
 }
 
@@ -119,12 +129,15 @@ struct AwaitingFile {
     host: String,
     path: PathBuf,
     identity: Option<Identity>,
+    keys: Option<Arc<MemberKeys>>,
     untrusting: Arc<dyn Handshake>,
 }
 
 impl Handshake for AwaitingFile {
     fn secure(&self, socket: Box<dyn Socket>) -> BoxFuture<'_, io::Result<Box<dyn Socket>>> {
-        let load = || Tls::to(&self.host, Trust::File(&self.path), self.identity.as_ref());
+        let load = || {
+            Tls::to(&self.host, Trust::File(&self.path), self.identity.as_ref(), self.keys.as_ref())
+        };
         let tls = if self.path.exists() { load() } else { Ok(self.untrusting.clone()) };
         let tls = tls.map_err(|error| io::Error::other(error.to_string()));
         Box::pin(async { tls?.secure(socket).await })

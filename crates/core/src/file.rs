@@ -40,14 +40,16 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     })
 }
 
-/// Whether `text` holds a private key in PEM, or a URL with a password. Errors and logs quote paths and URLs, so a
+/// Whether `text` holds a private key in PEM, or a URL with a password or PIN. Errors and logs quote paths and URLs, so a
 /// setting with such a value is refused before anything uses it.
 pub fn shows_secret(text: &str) -> bool {
     let has_password = |word: &str| {
         let user = word.split_once("://").and_then(|(_, rest)| rest.rsplit_once('@'));
         user.is_some_and(|(user, _)| user.contains(':'))
     };
-    text.contains("PRIVATE KEY-----") || text.split_whitespace().any(has_password)
+    text.contains("PRIVATE KEY-----")
+        || text.contains("pin-value=")
+        || text.split_whitespace().any(has_password)
 }
 
 /// The key of a setting in `value` that [`shows_secret`]. A proxy has no other place for its password, and a contact is public text.
@@ -75,10 +77,17 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path, if_missing: &str) -> Result<T
     parse_toml(path, &text)
 }
 
+const RESTORE: &str = "restore it from the backup of your keys";
+
 /// Reads a TOML file of secrets, unless its mode is too open. No error quotes it.
 pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
-    let restore = "restore it from the backup of your keys";
-    let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), restore);
+    toml::from_str(&read_secret_text(path)?)
+        .map_err(|_| FileError::new(path, "it is not a file of keys", RESTORE))
+}
+
+/// The text of a file that holds a secret, unless its mode is too open.
+pub fn read_secret_text(path: &Path) -> Result<String, FileError> {
+    let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), RESTORE);
     #[cfg(unix)]
     {
         use std::os::unix::fs::PermissionsExt;
@@ -91,8 +100,7 @@ pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
             return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
         }
     }
-    let text = read_text(path).map_err(unreadable)?;
-    toml::from_str(&text).map_err(|_| FileError::new(path, "it is not a file of keys", restore))
+    read_text(path).map_err(unreadable)
 }
 
 pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, FileError> {

@@ -28,6 +28,11 @@ impl PayerKey {
     pub fn public(&self) -> PayerPublicKey {
         PayerPublicKey(SigningKey::from_bytes(&self.secret).verifying_key().to_bytes())
     }
+
+    /// Its signature on `digest`, whose label says what that is.
+    pub fn sign(&self, digest: &Digest) -> Signature {
+        Signature(SigningKey::from_bytes(&self.secret).sign(&digest.0).to_bytes())
+    }
 }
 
 impl fmt::Debug for PayerKey {
@@ -58,10 +63,11 @@ impl Placement {
     }
 }
 
-/// A payer's secret that a cluster is known to list.
+/// A payer's key that a cluster is known to list.
 #[derive(Clone)]
 pub struct PayerSigner {
-    key: SigningKey,
+    /// Without it, each signature is left [blank](Signature::BLANK).
+    key: Option<SigningKey>,
     account: Account,
     number: KeyNumber,
 }
@@ -69,8 +75,14 @@ pub struct PayerSigner {
 impl PayerSigner {
     /// Finds the account of `key`, or `None` if the cluster does not list it.
     pub fn new(counting: &Counting, key: &PayerKey) -> Option<Self> {
-        let (account, number) = counting.payers.find(&key.public())?;
-        Some(Self { key: SigningKey::from_bytes(&key.secret), account, number })
+        let signer = Self::without_secret(counting, &key.public())?;
+        Some(Self { key: Some(SigningKey::from_bytes(&key.secret)), ..signer })
+    }
+
+    /// The same for a key that a device holds. Its batches are left [blank](Signature::BLANK).
+    pub fn without_secret(counting: &Counting, key: &PayerPublicKey) -> Option<Self> {
+        let (account, number) = counting.payers.find(key)?;
+        Some(Self { key: None, account, number })
     }
 
     /// The account that it pays from.
@@ -100,7 +112,7 @@ impl PayerSigner {
             previous,
             elapsed,
             topics,
-            signature: Signature([0; 64]),
+            signature: Signature::BLANK,
             context: counting.protocol.has_timestamps().then_some(context),
         };
         let header = PayerHeader {
@@ -115,7 +127,8 @@ impl PayerSigner {
 
     /// `header` with this key's signature, whatever its other fields say.
     pub fn sign_header(&self, counting: &Counting, mut header: PayerHeader) -> PayerHeader {
-        header.part.signature = Signature(self.key.sign(&header.digest(counting).0).to_bytes());
+        let sign = |key: &SigningKey| Signature(key.sign(&header.digest(counting).0).to_bytes());
+        header.part.signature = self.key.as_ref().map_or(Signature::BLANK, sign);
         header
     }
 }

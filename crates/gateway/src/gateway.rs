@@ -9,8 +9,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use tidelog_chain::Retention;
 use tidelog_client::Client;
-use tidelog_core::{Charter, Counting, Digest, PayerKey, PayerSigner, Signers, Verifier};
+use tidelog_core::{Charter, Counting, Digest, PayerSigner, Signers, Verifier};
 use tidelog_daemon::DiskWatch;
+use tidelog_hsm::Device;
 use tidelog_store::FolderDisk;
 use tokio::signal::unix::Signal;
 use tokio::time::Instant;
@@ -30,7 +31,8 @@ use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::signer_metrics::SignerMetrics;
-use crate::{Error, beats};
+use crate::signing_key::SigningKey;
+use crate::{Error, Refusal, beats};
 
 /// A gateway that was just killed holds its folder until the kernel has finished its last write.
 const LOCK_WAIT: Duration = Duration::from_secs(5);
@@ -52,7 +54,7 @@ pub struct Config {
 /// How a gateway pays.
 pub struct Paying {
     /// The key of its account.
-    pub key: PayerKey,
+    pub key: SigningKey,
     /// Its folder, which may be empty or missing. One process at a time can hold it.
     pub folder: PathBuf,
     /// The most that all its files take.
@@ -108,6 +110,17 @@ impl Gateway {
             metrics,
         );
         Ok(Self { listener, shared, forks, client })
+    }
+
+    /// Makes a gateway that only reads stand in for one whose key is in `device`. Without the key
+    /// it cannot know its account, so all that concerns payments gets 503 with the device's trouble.
+    pub fn standing_in_for(mut self, device: &Device) -> Self {
+        let health = device.health();
+        self.shared.awaited = Some(Box::new(move || {
+            let why = health.borrow().clone().err().map(|it| it.to_string());
+            Refusal::Device(why.unwrap_or("the gateway is starting".into()))
+        }));
+        self
     }
 
     /// Where it listens.
@@ -189,6 +202,7 @@ fn start_paying(
             deadline,
             seed,
         },
+        key: paying.key,
         import: import.clone(),
         denial: denial.subscribe(),
         disk_bytes,
@@ -217,8 +231,8 @@ fn start_paying(
 }
 
 /// Finds `key` in the newest charter. The validators are asked for later ones only if no known one lists it.
-async fn signer(client: &Client, key: &PayerKey) -> Result<PayerSigner, Error> {
-    let under = |charter: &Charter| PayerSigner::new(&Counting::of(&**charter.signers()), key);
+async fn signer(client: &Client, key: &SigningKey) -> Result<PayerSigner, Error> {
+    let under = |charter: &Charter| key.signer(&Counting::of(&**charter.signers()));
     let lists_it = |it: &tidelog_core::Cluster| it.charters().iter().any(|it| under(it).is_some());
     let cluster = client.look_for(lists_it).await.map_err(Error::UnconfirmedPayer)?;
     under(&cluster.charter()).ok_or_else(|| {

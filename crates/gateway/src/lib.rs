@@ -36,6 +36,7 @@ mod refusal;
 pub mod request;
 mod rights;
 mod signer_metrics;
+mod signing_key;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]
@@ -55,3 +56,4 @@ pub use gateway::{Config, Gateway, Paying};
 pub use port::Listen;
 pub use refusal::Refusal;
 pub use rights::Right;
+pub use signing_key::SigningKey;

@@ -31,6 +31,11 @@ pub enum Refusal {
          --payer-key, or to a file of its --view-keys, and try again with the same idempotency key; it needs no restart"
     )]
     LacksViewKey(String),
+    #[error(
+        "the HSM that holds this gateway's key does not sign: {0}. Try again with the same idempotency key, here \
+         or at another gateway of the account; this one goes on by itself once the HSM does"
+    )]
+    Device(String),
     #[error("this key belongs to a payment with other data or topics; give each its own key")]
     Conflict,
     #[error(
@@ -225,6 +230,7 @@ impl Refusal {
             Self::Starting(_)
             | Self::TooSmall
             | Self::LacksViewKey(_)
+            | Self::Device(_)
             | Self::LacksEarlier(_)
             | Self::LacksBatches(_)
             | Self::ShortRetention { .. }

@@ -11,18 +11,21 @@
 //! | the strangers exceed their share | the oldest stranger from the address that has most |
 //! | a client exceeds its share | its connection that has been unused longest. If all are in use, the new one, after a refusal of its request, unless it has priority and one is idle or has carried no such request. |
 //! | a client leaves the list, or loses a right | every connection that it has used |
+//!
+//! A charter can list thousands of keys, most of which never call. So a client that is known by its
+//! key is *dormant*, and has no share, until its first request.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::http::{HeaderMap, Request, header};
 use parking_lot::Mutex;
-use tidelog_core::Digest;
+use tidelog_core::{Digest, MemberKey};
 
 use crate::browsers::{is_from_another_origin, may_be_rebound};
-use crate::client::{Client, Credential, Entry, Role};
+use crate::client::{Client, Credential, Entry, Proven, Role};
 use crate::connection::Connection;
 use crate::descriptors::Shares;
 use crate::error::{Denial, Error};
@@ -40,6 +43,13 @@ pub struct Access<R> {
     pub clients: Vec<Entry<R>>,
 }
 
+impl<R> Access<R> {
+    /// How many of its clients need a share from the start.
+    fn listed(&self) -> usize {
+        self.clients.iter().filter(|it| !is_key(&it.credential)).count()
+    }
+}
+
 /// The [`Access`] that is in force, and the connections under it.
 pub struct AccessList<R> {
     /// The most that it ever holds.
@@ -53,6 +63,8 @@ struct State<R> {
     limit: usize,
     shares: Shares,
     clients: HashMap<Credential, Arc<Client<R>>>,
+    /// Those of the clients that have no share.
+    dormant: HashSet<Credential>,
     /// A token that fails this counts as not shown, even if it is listed.
     token_filter: Box<dyn Fn(&str) -> bool + Send>,
     newcomers: Unrecognised,
@@ -78,13 +90,14 @@ impl<R: Role> AccessList<R> {
             limit: connections,
             shares: Shares::default(),
             clients,
+            dormant: HashSet::new(),
             token_filter: Box::new(|_| true),
             newcomers,
             strangers,
             recognised,
         };
         let list = Self { connections, state: Mutex::new(state) };
-        list.check_room_for(access.clients.len())?;
+        list.check_room_for(access.listed())?;
         list.apply(access);
         Ok(Arc::new(list))
     }
@@ -98,7 +111,7 @@ impl<R: Role> AccessList<R> {
         let new = access.tls.as_ref().filter(|new| Some(&new.chain) != in_use.as_ref());
         match new.and_then(Tls::certificate_problem) {
             Some(problem) => Err(Error::Certificate(problem)),
-            None => self.check_room_for(access.clients.len()).map(|()| self.apply(access)),
+            None => self.check_room_for(access.listed()).map(|()| self.apply(access)),
         }
     }
 
@@ -120,16 +133,14 @@ impl<R: Role> AccessList<R> {
     /// Holds no more than so many `connections` from now on, nor more than it was made with. If that fails, nothing changes.
     pub fn set_limit(&self, connections: usize) -> Result<(), Error> {
         let (mut state, limit) = (self.state.lock(), connections.min(self.connections));
-        Shares::check(limit, state.clients.len())?;
-        let shares = Shares::new(limit, state.clients.len());
+        Shares::check(limit, state.clients.keys().filter(|it| !is_key(it)).count())?;
         state.limit = limit;
-        state.share_out(shares);
+        state.share_out();
         Ok(())
     }
 
     fn apply(&self, Access { tls, clients }: Access<R>) {
         let mut state = self.state.lock();
-        let shares = Shares::new(state.limit, clients.len());
         let mut leaving = std::mem::take(&mut state.clients);
         for entry in clients {
             let credential = entry.credential;
@@ -143,7 +154,8 @@ impl<R: Role> AccessList<R> {
             it.connection.close();
         });
         state.tls = tls;
-        state.share_out(shares);
+        state.find_dormant();
+        state.share_out();
     }
 
     /// Why clients would reject the port's certificate at this moment.
@@ -187,15 +199,21 @@ impl<R: Role> AccessList<R> {
     pub(crate) fn recognise(
         &self,
         connection: &Arc<Connection>,
-        certificate: Option<Digest>,
+        proven: &Proven,
         request: &Request<impl Sized>,
     ) -> Result<Arc<Client<R>>, Denial> {
-        let client = self.find_client(connection, certificate, request);
+        let client = self.find_client(connection, proven, request);
         match client {
             Ok(_) => {}
             // As strangers, a busy client's surplus connections would push the probes out.
             Err(Denial::Busy(_)) => connection.input.send_away(),
-            Err(_) => self.state.lock().make_stranger(connection),
+            Err(_) => {
+                self.state.lock().make_stranger(connection);
+                // Its caller may have been given a newer view key, which only a new connection can prove.
+                if proven.keys.iter().any(|it| matches!(it, MemberKey::View(_))) {
+                    connection.input.send_away();
+                }
+            }
         }
         client
     }
@@ -203,16 +221,17 @@ impl<R: Role> AccessList<R> {
     fn find_client(
         &self,
         connection: &Arc<Connection>,
-        certificate: Option<Digest>,
+        proven: &Proven,
         request: &Request<impl Sized>,
     ) -> Result<Arc<Client<R>>, Denial> {
         let token = bearer(request.headers()).map(|token| (token, Digest::of(token.as_bytes())));
         let mut state = self.state.lock();
         let token = token.filter(|it| (state.token_filter)(it.0)).map(|it| Credential::Token(it.1));
-        let shown = [token, certificate.map(Credential::Certificate), Some(Credential::None)];
+        let shown = token.into_iter().chain(proven.certificate.map(Credential::Certificate));
+        let mut shown =
+            shown.chain(proven.keys.iter().copied().map(Credential::Key)).chain([Credential::None]);
         let listed = |credential| Some((credential, state.clients.get(&credential)?.clone()));
-        let (credential, client) =
-            shown.into_iter().flatten().find_map(listed).ok_or(Denial::Unknown)?;
+        let (credential, client) = shown.find_map(listed).ok_or(Denial::Unknown)?;
         let is_foreign =
             || is_from_another_origin(request) || (state.tls.is_none() && may_be_rebound(request));
         if !matches!(credential, Credential::Token(_)) && is_foreign() {
@@ -232,6 +251,9 @@ impl<R: Role> AccessList<R> {
         }
         if !state.newcomers.contains(connection) && !state.strangers.contains(connection) {
             return Err(Denial::Unavailable("this connection is closing".into()));
+        }
+        if state.dormant.contains(&credential) && !state.wake(credential) {
+            return Err(client.busy("finds no room among the other clients of this port"));
         }
         let choose =
             |it: &Holding| if has_priority { it.dispensable() } else { it.unused(Instant::now()) };
@@ -254,9 +276,27 @@ impl<R: Role> AccessList<R> {
 }
 
 impl<R> State<R> {
-    /// Closes what does not fit the new `shares`.
-    fn share_out(&mut self, shares: Shares) {
-        self.shares = shares;
+    /// Takes the shares of those clients that are known by their keys and have no connection.
+    fn find_dormant(&mut self) {
+        let unused = self.clients.iter().filter(|(_, it)| it.connections.lock().count() == 0);
+        self.dormant = unused.map(|(credential, _)| *credential).filter(is_key).collect();
+    }
+
+    /// Gives a dormant client a share, unless that would leave the others too few connections.
+    fn wake(&mut self, credential: Credential) -> bool {
+        self.find_dormant();
+        let has_room =
+            Shares::check(self.limit, self.clients.len() - self.dormant.len() + 1).is_ok();
+        if has_room {
+            self.dormant.remove(&credential);
+        }
+        self.share_out();
+        has_room
+    }
+
+    /// Shares out the connections anew, and closes what does not fit.
+    fn share_out(&mut self) {
+        self.shares = Shares::new(self.limit, self.clients.len() - self.dormant.len());
         for client in Vec::from_iter(self.clients.values().cloned()) {
             self.make_room(&client, 0, Holding::first_to_go);
         }
@@ -303,6 +343,10 @@ impl<R> State<R> {
     }
 }
 
+fn is_key(credential: &Credential) -> bool {
+    matches!(credential, Credential::Key(_))
+}
+
 fn bearer(headers: &HeaderMap) -> Option<&str> {
     let (scheme, token) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
@@ -330,7 +374,7 @@ mod tests {
         let request = Request::get("/").header(header::HOST, "localhost").body(()).unwrap();
         let call = |connection: &Arc<Connection>| {
             let open = connection.begin_request();
-            list.recognise(connection, None, &request).ok().map(|_| open)
+            list.recognise(connection, &Proven::default(), &request).ok().map(|_| open)
         };
         let connect = |number| {
             let connection = Connection::new(number, Ipv4Addr::LOCALHOST.into());

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::{Extensions, Request};
 use parking_lot::Mutex;
-use tidelog_core::Digest;
+use tidelog_core::{Digest, MemberKey};
 use tokio::time::timeout;
 
 use crate::budget::{Budget, Charge};
@@ -34,8 +34,18 @@ pub enum Credential {
     Token(Digest),
     /// The hash of a TLS certificate in DER.
     Certificate(Digest),
+    /// A key of the charter, which a caller proves once for its connection.
+    Key(MemberKey),
     /// Matches every caller, and so makes the port open to all.
     None,
+}
+
+/// What the other end of a connection has proven in its handshake.
+#[derive(Default)]
+pub(crate) struct Proven {
+    /// The hash of the certificate whose key it holds.
+    pub certificate: Option<Digest>,
+    pub keys: Vec<MemberKey>,
 }
 
 /// What a server keeps for each client, such as its rights.

@@ -1,11 +1,12 @@
 //! The task of one connection: its TLS handshake, and then HTTP/1 or HTTP/2 until it is closed.
 
 use crate::access_list::AccessList;
-use crate::client::Role;
+use crate::client::{Proven, Role};
 use crate::connection::Connection;
 use crate::exchange;
 use crate::frames::FrameReader;
 use crate::input::NEW_REQUESTS;
+use crate::key_proof::{binding, receive_key_proof};
 use axum::Router;
 use futures::FutureExt;
 use hyper::service::service_fn;
@@ -18,6 +19,7 @@ use std::time::Duration;
 use tidelog_core::Digest;
 use tidelog_net::FlushFirst;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::server::TlsStream;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const PING_EVERY: Duration = Duration::from_secs(30);
@@ -39,12 +41,13 @@ pub async fn run<R: Role>(
 ) {
     let serve = async {
         let Some(tls) = access.tls() else {
-            return serve_http(&connection, socket, None, &access, &routes).await;
+            return serve_http(&connection, socket, Proven::default(), &access, &routes).await;
         };
-        let Ok(stream) = tls.acceptor.accept(socket).await else { return };
-        let chain = stream.get_ref().1.peer_certificates();
-        let certificate = chain.and_then(<[_]>::first).map(|leaf| Digest::of(leaf));
-        serve_http(&connection, stream, certificate, &access, &routes).await;
+        let Ok(mut stream) = tls.acceptor.accept(socket).await else { return };
+        match take_proofs(&mut stream).await {
+            Ok(proven) => serve_http(&connection, stream, proven, &access, &routes).await,
+            Err(error) => tracing::debug!(%error, "a client's connection failed"),
+        }
     };
     let time_out = async {
         while !connection.has_timed_out() {
@@ -61,11 +64,22 @@ pub async fn run<R: Role>(
     access.forget(&connection);
 }
 
-/// `certificate` is the hash of the one whose key the other end holds.
+async fn take_proofs(
+    stream: &mut TlsStream<impl AsyncRead + AsyncWrite + Unpin>,
+) -> std::io::Result<Proven> {
+    let (_, tls) = stream.get_ref();
+    let certificate = tls.peer_certificates().and_then(<[_]>::first).map(|leaf| Digest::of(leaf));
+    let keys = match binding(tls)? {
+        Some(binding) => receive_key_proof(stream, &binding).await?,
+        None => Vec::new(),
+    };
+    Ok(Proven { certificate, keys })
+}
+
 async fn serve_http<R: Role>(
     connection: &Arc<Connection>,
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-    certificate: Option<Digest>,
+    proven: Proven,
     access: &AccessList<R>,
     routes: &Router,
 ) {
@@ -85,7 +99,7 @@ async fn serve_http<R: Role>(
     let service = service_fn(|request: hyper::Request<_>| {
         // This comes first, or another connection of its client could evict this one as idle.
         let open = connection.begin_request();
-        let client = access.recognise(connection, certificate, &request);
+        let client = access.recognise(connection, &proven, &request);
         exchange::start(open, client, request, routes)
     });
     let (reader, writer) = tokio::io::split(stream);

@@ -63,6 +63,14 @@ impl Tls {
         Ok(Self { acceptor: Arc::new(server).into(), chain, expiry })
     }
 
+    /// The same for a port at which callers may prove keys of the charter.
+    #[must_use]
+    pub fn with_key_proofs(self) -> Self {
+        let mut server = ServerConfig::clone(self.acceptor.config());
+        server.alpn_protocols.insert(0, tidelog_core::KEY_PROOF_ALPN.into());
+        Self { acceptor: Arc::new(server).into(), ..self }
+    }
+
     /// Why clients would reject the port's certificate now, even if they trust its issuer.
     pub(crate) fn certificate_problem(&self) -> Option<&'static str> {
         // The library checks all else before it looks for an issuer, of which it is given none.

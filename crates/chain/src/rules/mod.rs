@@ -16,4 +16,4 @@ pub use pending::{Backlog, Pending, Postponed};
 pub(crate) use reader::Reader;
 pub use retention::{Horizon, Outbox, Preceding, Reach, Retention, Stated};
 pub use writer::{Admission, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES};
-pub(crate) use writer::{Size, Writer};
+pub(crate) use writer::{Size, Writer, is_blank};

@@ -19,8 +19,8 @@ use std::time::Duration;
 
 use tidelog_core::{
     Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, Parties,
-    PayerSigner, Placement, SealError, SignedBatch, Slot, Term, Thresholds, Timestamp, Verifier,
-    ViewKeyring,
+    PayerSigner, Placement, SealError, Signature, SignedBatch, Slot, Term, Thresholds, Timestamp,
+    Verifier, ViewKeyring,
 };
 
 use super::ages::WINDOW;
@@ -162,6 +162,22 @@ impl Writer {
 
     pub fn takeover(&self) -> Option<&(Digest, SignedBatch)> {
         self.takeover.as_ref()
+    }
+
+    /// The digest of a blank batch of its own key. The chain hash omits signatures, so a batch has
+    /// its place before a device has signed it.
+    pub fn blank(&self) -> Option<Digest> {
+        let takeover = self.takeover.iter().map(|(digest, signed)| (*digest, signed));
+        let mut all = takeover.chain(self.unanswered.iter().map(|it| (it.digest, &it.signed)));
+        let is_own = |it: &SignedBatch| it.header.part.term.key == self.signer.number();
+        all.find(|(_, it)| is_blank(it) && is_own(it)).map(|it| it.0)
+    }
+
+    /// Gives the batch with `digest` its signature, if it still has that batch.
+    pub fn fill_in(&mut self, digest: Digest, signature: Signature) {
+        let takeover = self.takeover.iter_mut().map(|(digest, signed)| (*digest, signed));
+        let all = takeover.chain(self.unanswered.iter_mut().map(|it| (it.digest, &mut it.signed)));
+        all.filter(|it| it.0 == digest).for_each(|(_, it)| it.header.part.signature = signature);
     }
 
     /// No pending key from this number on rests, or is in an unanswered batch.
@@ -316,6 +332,8 @@ impl Writer {
             && !self.is_outdated()
             && self.takeover.is_none()
             && self.unanswered.len() < WINDOW
+            // Keys gather while a slow device signs, so it makes batches larger and no fewer are paid.
+            && self.unanswered.back().is_none_or(|it| !is_blank(&it.signed))
     }
 
     /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
@@ -479,6 +497,11 @@ impl Writer {
             is_recalled: false,
         });
     }
+}
+
+/// Whether a device has yet to sign `batch`, so that it cannot be sent.
+pub fn is_blank(batch: &SignedBatch) -> bool {
+    batch.header.part.signature == Signature::BLANK
 }
 
 fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_, Envelope> {

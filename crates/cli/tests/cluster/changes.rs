@@ -85,6 +85,9 @@ impl Cluster {
         }
         let mut command = self.command(&[&["charter"], args].concat());
         command.env("TIDELOG_CLUSTER", FILE).env("TIDELOG_STATE", self.path("operators"));
+        if self.path("operator.pem").exists() {
+            command.env("TIDELOG_IDENTITY", "operator.pem").env("TIDELOG_CA", "port.pem");
+        }
         command
     }
 }

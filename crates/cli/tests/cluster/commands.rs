@@ -107,6 +107,22 @@ fn dev_starts_a_gateway_on_a_folder_that_a_killed_first_dev_has_only_begun() {
     let lines = BufReader::new(dev.0.stdout.as_mut().unwrap()).lines().map(Result::unwrap);
     let greeting: Vec<_> = lines.take_while(|line| !line.contains("Ctrl-C")).collect();
     assert!(greeting.iter().any(|line| line.contains("The gateway serves")), "{greeting:?}");
+    // Only with a key is it a payment.
+    assert!(
+        greeting.iter().any(|it| it.contains(" submit ") && it.contains("--key")),
+        "{greeting:?}"
+    );
+}
+
+#[test]
+fn a_gateway_that_is_asked_for_json_prints_nothing_else() {
+    let cluster = Cluster::running(4);
+    let listen = format!("127.0.0.1:{}", cluster.spare_port());
+    let mut command = cluster.command(&["gateway", "--json", "--listen", &listen]);
+    let mut gateway = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(gateway.0.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+    let said: Value = serde_json::from_str(&said).unwrap();
+    assert_eq!(said, json!({ "serves_at": format!("http://{listen}") }));
 }
 
 #[test]

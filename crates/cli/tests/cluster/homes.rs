@@ -67,6 +67,7 @@ async fn a_gateway_and_a_follower_start_while_their_url_does_not_answer() {
 }
 
 /// A cluster with TLS, whose validators give `identity.pem` these `rights`, or do not know it.
+/// They admit nobody by a key of the charter.
 fn locked(rights: [Option<&str>; 4]) -> Cluster {
     let cluster = Cluster::created(4);
     let certify = || rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
@@ -83,7 +84,8 @@ fn locked(rights: [Option<&str>; 4]) -> Cluster {
         let rights = rights.unwrap_or(BOTH);
         let locked = format!(
             "[port]\ncertificate = {pem:?}\nkey = {key:?}\n[[port.clients]]\nname = 'gateway'\n\
-             certificate_sha256 = '{hash}'\nrights = [{rights}]\n[listen]"
+             certificate_sha256 = '{hash}'\nrights = [{rights}]\n\
+             [[port.clients]]\nname = '*'\ncharter_keys = true\nrights = []\n[listen]"
         );
         cluster.edit(&format!(".tidelog/node-{node}/node.toml"), "[listen]", &locked);
     }

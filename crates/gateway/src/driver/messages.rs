@@ -95,6 +95,8 @@ pub struct State {
     pub is_struck_off: bool,
     /// What the nodes say while none lets it submit. It would not hear of such a charter then.
     pub denial: Option<Refusal>,
+    /// Why the device that holds its key does not sign.
+    pub device_trouble: Option<Refusal>,
     /// Which view key it needs and lacks, in words.
     pub lacks_view_key: Option<String>,
     /// For how much longer applications may retry keys from before the chain that the folder lacks.
@@ -167,7 +169,7 @@ impl State {
             Role::CutOff if self.is_struck_off => Some(Refusal::StruckOff),
             Role::CutOff => Some(Refusal::CutOff),
             _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
-            _ => self.denial.clone().or_else(|| {
+            _ => self.device_trouble.clone().or(self.denial.clone()).or_else(|| {
                 let (lead, own) = (self.clock_lead?, wall_clock());
                 Some(Refusal::ClockAhead { own, validators: own.minus(lead) })
             }),

@@ -11,6 +11,7 @@ mod messages;
 mod rounds;
 mod sequence;
 mod session;
+mod signatures;
 mod waiting;
 
 use std::sync::Arc;

@@ -19,11 +19,13 @@ use super::merging::MergeThread;
 use super::messages::{Condition, Fit, Known, Message, Offered, State, wall_clock};
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
+use super::signatures::Signatures;
 use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
 use crate::folder::{Folder, Owner, room_for};
 use crate::metrics::Metrics;
 use crate::queue::{Application, Load, Queue, Room};
+use crate::signing_key::SigningKey;
 use crate::{Error, Refusal, request};
 
 /// How often it does what no event asks for.
@@ -34,6 +36,7 @@ pub struct Setup {
     pub disk: Arc<dyn Disk>,
     /// Its cluster, its charters, its validators and its seed are set anew for each session.
     pub config: Config,
+    pub key: SigningKey,
     pub import: Option<Import>,
     /// What the nodes say while none lets it submit.
     pub denial: watch::Receiver<Option<Refusal>>,
@@ -51,6 +54,7 @@ pub struct Session {
     import: Option<Import>,
     denial: watch::Receiver<Option<Refusal>>,
     calls: Calls,
+    signatures: Signatures,
     queue: Queue,
     waiting: Waiting,
     rounds: Rounds,
@@ -116,6 +120,7 @@ impl Session {
             import: import.clone(),
             denial: setup.denial.clone(),
             calls: Calls::new(chains.clone(), runtime.clone()),
+            signatures: Signatures::new(setup.key.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
             merges: Vec::new(),
@@ -176,6 +181,9 @@ impl Session {
                 effects = self.rounds.next() => {
                     self.apply(effects?, report);
                     continue;
+                }
+                (digest, signature) = self.signatures.next(), if has_room => {
+                    self.payer.handle_signature(self.now(), digest, signature);
                 }
                 message = inbox.recv(), if has_room => match message {
                     Some(message) => self.handle(message)?,
@@ -445,6 +453,7 @@ impl Session {
                 Output::Act(action) => actions.push(action),
             }
         }
+        self.signatures.want(self.payer.wanted_signature());
         self.waiting.renumber(&postponed);
         self.queue.observe(now, &self.load());
         self.folder.commit(running, self.payer.pending())?;
@@ -538,6 +547,7 @@ impl Session {
             role: self.payer.role(),
             is_struck_off: self.is_struck_off,
             denial: self.denial.borrow().clone(),
+            device_trouble: self.signatures.trouble(),
             lacks_view_key: self.payer.lacks_view_key().map(|lack| match &self.view_key_trouble {
                 Some(trouble) => format!("{lack} ({trouble})"),
                 None => lack.to_string(),

@@ -20,6 +20,7 @@ const HOW_TO_LIST: &str = "give --applications a file with an `[[application]]` 
     `name`, `rights`, and `token_sha256` or `certificate_sha256`; docs/gateway.md has an example";
 
 /// Where applications reach the gateway, and how they are known. A reload reads the files again.
+#[derive(Clone)]
 pub struct Listen {
     /// The address. With port 0 the kernel chooses one.
     pub address: SocketAddr,

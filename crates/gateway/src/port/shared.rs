@@ -30,6 +30,8 @@ const SAMPLED: usize = 3;
 
 pub struct Shared {
     payments: Option<Payments>,
+    /// Why it has no `payments` yet, if it is meant to pay.
+    pub awaited: Option<Box<dyn Fn() -> Refusal + Send + Sync>>,
     pub reads: Reads,
     pub proofs: Proofs,
     pub metrics: Metrics,
@@ -53,6 +55,7 @@ impl Shared {
     ) -> Self {
         Self {
             payments,
+            awaited: None,
             reads: Reads::new(client.separate()),
             proofs,
             metrics,
@@ -64,7 +67,8 @@ impl Shared {
     }
 
     pub fn payments(&self) -> Result<&Payments, Refusal> {
-        self.payments.as_ref().ok_or(Refusal::OnlyReads)
+        let why_not = || self.awaited.as_ref().map_or(Refusal::OnlyReads, |why| why());
+        self.payments.as_ref().ok_or_else(why_not)
     }
 
     /// Those of the application that has this `permit`.
@@ -75,6 +79,7 @@ impl Shared {
 
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.
     pub async fn readiness(&self) -> Result<(), Refusal> {
+        self.awaited.iter().try_for_each(|why| Err(why()))?;
         self.payments.as_ref().map_or_else(|| self.reads.forks.readiness(), Payments::readiness)?;
         self.denial().map_or(Ok(()), Err)?;
         self.audit_readiness()?;

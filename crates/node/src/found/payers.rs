@@ -45,10 +45,15 @@ impl AccountKeys {
     pub fn write(&self, folder: &Path) -> Result<PathBuf, FileError> {
         let path = folder.join(PAYER_KEY_FILE);
         write_secret(&path, self.first())?;
+        self.write_spares(folder).map(|()| path)
+    }
+
+    /// The same without the first.
+    pub fn write_spares(&self, folder: &Path) -> Result<(), FileError> {
         for (number, key) in self.0.iter().enumerate().skip(1) {
             write_secret(&folder.join(format!("spare-{number}.key")), key)?;
         }
-        Ok(path)
+        Ok(())
     }
 }
 

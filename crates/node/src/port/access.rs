@@ -1,10 +1,11 @@
 //! Turns the `[port]` table into what the listener needs to know.
 
+use std::collections::HashMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tidelog_core::{Quota, read_text};
+use tidelog_core::{MemberKey, Quota, read_text};
 use tidelog_listener::{
     Access, AccessList, Credential, Entry, Error, OPEN_SHARES, Tls, UnusablePem,
 };
@@ -12,7 +13,7 @@ use tidelog_listener::{
 use super::config::{ClientEntry, PortConfig, Right};
 use super::error::PortError;
 use super::members::Members;
-use super::permit::Client;
+use super::permit::{Client, Rates};
 
 /// For all but the mesh and the clients. The stores cache 32 open files, and each of some 30 threads
 /// may hold two more. The rest is for the archive's connections, name look-ups, the runtimes and
@@ -43,6 +44,8 @@ struct Sources {
     members: Members,
     /// Whether it admits everybody. No reload makes it so, or revoking the last client would.
     is_open: bool,
+    /// By name, for the keys of a member and for the entry that states their terms.
+    rates: HashMap<String, Arc<Rates>>,
 }
 
 impl Admission {
@@ -53,19 +56,22 @@ impl Admission {
         connections: usize,
         members: Members,
     ) -> Result<Self, PortError> {
-        let tls = tls_of(config, quota)?;
+        let list = AccessList::new(
+            Access { tls: tls_of(config, quota)?, clients: Vec::new() },
+            connections,
+        )?;
         // There must be room for every entry, since a charter may admit those that wait for their members.
-        let list =
-            AccessList::new(Access { tls, clients: listed(config, quota, |_| true) }, connections)?;
+        list.check_room_for(credentials(config).count())?;
         list.set_token_filter(members.token_filter());
-        let sources = Sources { config: config.clone(), members, is_open: !config.is_locked() };
+        let (is_open, rates) = (!config.is_locked(), HashMap::new());
+        let mut sources = Sources { config: config.clone(), members, is_open, rates };
         list.set_clients(sources.clients(config, quota));
         Ok(Self { list, quota, sources: Mutex::new(sources) })
     }
 
     pub(super) fn reload(&self, config: &PortConfig) -> Result<(), PortError> {
         let tls = tls_of(config, self.quota)?;
-        self.list.check_room_for(config.clients.as_ref().map_or(0, Vec::len))?;
+        self.list.check_room_for(credentials(config).count())?;
         let mut sources = self.sources.lock();
         self.list.replace(Access { tls, clients: sources.clients(config, self.quota) })?;
         sources.config = config.clone();
@@ -77,7 +83,7 @@ impl Admission {
     pub(crate) fn lock(&self) {
         let mut sources = self.sources.lock();
         if std::mem::take(&mut sources.is_open) {
-            self.list.set_clients(sources.clients(&sources.config, self.quota));
+            self.list.set_clients(sources.present_clients(self.quota));
         }
     }
 
@@ -86,13 +92,17 @@ impl Admission {
         let mut sources = self.sources.lock();
         self.list.set_token_filter(members.token_filter());
         sources.members = members;
-        self.list.set_clients(sources.clients(&sources.config, self.quota));
+        self.list.set_clients(sources.present_clients(self.quota));
     }
 }
 
 impl Sources {
+    fn present_clients(&mut self, quota: Quota) -> Vec<Entry<Client>> {
+        self.clients(&self.config.clone(), quota)
+    }
+
     /// Whom it admits under `config`.
-    fn clients(&self, config: &PortConfig, quota: Quota) -> Vec<Entry<Client>> {
+    fn clients(&mut self, config: &PortConfig, quota: Quota) -> Vec<Entry<Client>> {
         if self.is_open && !config.is_locked() {
             let anybody = ClientEntry {
                 name: "anonymous".into(),
@@ -100,9 +110,24 @@ impl Sources {
                 requests: Some(OPEN_REQUESTS),
                 ..ClientEntry::default()
             };
-            return vec![entry(anybody, Credential::None, OPEN_SHARES)];
+            return vec![entry(anybody, Credential::None, Arc::default())];
         }
-        let admitted = listed(config, quota, |it| self.members.admit(it));
+        let listed = credentials(config).filter(|(client, _)| self.members.admit(client));
+        let listed = listed.map(|(client, credential)| {
+            let is_for_keys = config.terms_for_keys_of(&client.name) == Some(client);
+            (client.clone(), credential, is_for_keys)
+        });
+        let by_key = self.members.keys.iter().filter(|_| config.certificate.is_some());
+        let by_key = by_key.filter_map(|(name, key)| {
+            let terms = terms_of_key(config, name, key).filter(|it| self.members.admit(it))?;
+            Some((terms, Credential::Key(*key), true))
+        });
+        let admitted = listed.chain(by_key).map(|(client, credential, shares_rates)| {
+            let shared = shares_rates.then(|| self.rates.entry(client.name.clone()).or_default());
+            let rates = shared.cloned().unwrap_or_default();
+            entry(client.with_default_rates(quota), credential, rates)
+        });
+        let admitted = Vec::from_iter(admitted);
         if admitted.is_empty() {
             tracing::warn!("its client port admits nobody: list `[[port.clients]]`, and reload it");
         }
@@ -113,29 +138,38 @@ impl Sources {
 /// Reads the certificate and the key, if the port has them.
 fn tls_of(config: &PortConfig, quota: Quota) -> Result<Option<Tls>, PortError> {
     let files = config.certificate.as_ref().zip(config.key.as_ref());
-    files.map(|(chain, key)| load_tls(chain, key, &listed(config, quota, |_| true))).transpose()
-}
-
-fn listed(
-    config: &PortConfig,
-    quota: Quota,
-    admits: impl Fn(&ClientEntry) -> bool,
-) -> Vec<Entry<Client>> {
-    let admitted = config.clients.iter().flatten().filter(|client| admits(client));
-    let entries = admitted.filter_map(|client| {
-        let token = client.token_sha256.map(Credential::Token);
-        let credential = token.or(client.certificate_sha256.map(Credential::Certificate))?;
-        Some(entry(client.with_default_rates(quota), credential, 1))
+    let listed = credentials(config).map(|(client, credential)| {
+        entry(client.with_default_rates(quota), credential, Arc::default())
     });
-    entries.collect()
+    let tls = files.map(|(chain, key)| load_tls(chain, key, &Vec::from_iter(listed)));
+    Ok(tls.transpose()?.map(Tls::with_key_proofs))
 }
 
-fn entry(client: ClientEntry, credential: Credential, shares: usize) -> Entry<Client> {
+/// The entries that have a credential of their own.
+fn credentials(config: &PortConfig) -> impl Iterator<Item = (&ClientEntry, Credential)> {
+    config.clients.iter().flatten().filter_map(|client| {
+        let token = client.token_sha256.map(Credential::Token);
+        Some((client, token.or(client.certificate_sha256.map(Credential::Certificate))?))
+    })
+}
+
+/// The terms on which `key` of the member called `name` is admitted, unless it would have no right.
+fn terms_of_key(config: &PortConfig, name: &str, key: &MemberKey) -> Option<ClientEntry> {
+    let unlisted =
+        || ClientEntry { rights: vec![Right::Submit, Right::Read], ..ClientEntry::default() };
+    let mut terms = config.terms_for_keys_of(name).cloned().unwrap_or_else(unlisted);
+    terms.name = name.into();
+    terms.rights.retain(|it| *it == Right::Read || matches!(key, MemberKey::Payer(_)));
+    (!terms.rights.is_empty()).then_some(terms)
+}
+
+fn entry(client: ClientEntry, credential: Credential, rates: Arc<Rates>) -> Entry<Client> {
+    let shares = if credential == Credential::None { OPEN_SHARES } else { 1 };
     Entry {
         name: client.name.clone(),
         credential,
         requests: client.requests.unwrap_or(REQUESTS) as usize,
-        role: Client::new(client, shares),
+        role: Client::new(client, shares, rates),
     }
 }
 

@@ -1,5 +1,6 @@
 //! The `[port]` table of `node.toml`.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
@@ -28,6 +29,7 @@ pub struct PortConfig {
 #[serde(deny_unknown_fields)]
 pub struct ClientEntry {
     /// For error messages. If a validator or mirror of this name leaves, the client loses its access.
+    /// If a payer or party has this name, the entry's rights and limits also hold for its keys.
     pub name: String,
     /// The validator, mirror or payer that it belongs to, if that has another name. It then has access only while
     /// the charter lists that member.
@@ -36,6 +38,10 @@ pub struct ClientEntry {
     pub token_sha256: Option<Digest>,
     /// The SHA-256 of its TLS certificate in DER.
     pub certificate_sha256: Option<Digest>,
+    /// Whether it has no credential of its own, and only states the terms for the keys of the payer
+    /// or party with its name. The name `*` stands for all that have no entry.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub charter_keys: bool,
     /// What it may do.
     pub rights: Vec<Right>,
     /// Submissions above this rate are refused. The proofs in their receipts count too. The default
@@ -79,6 +85,17 @@ impl PortConfig {
     /// Whether it admits only the listed clients, of which there may be none.
     pub(crate) fn is_locked(&self) -> bool {
         self.clients.is_some()
+    }
+
+    /// The entry that states the rights and limits for the keys of the payer or party called `name`.
+    pub(super) fn terms_for_keys_of(&self, name: &str) -> Option<&ClientEntry> {
+        let find = |name, charter_keys| {
+            self.clients
+                .iter()
+                .flatten()
+                .find(|it| it.name == name && it.charter_keys == charter_keys)
+        };
+        find(name, true).or_else(|| find(name, false)).or_else(|| find("*", true))
     }
 
     /// Notes that the port has a list, if it has, and returns whether it may ever have had one. The note is both in the
@@ -134,10 +151,17 @@ impl PortConfig {
         }
         let mut credentials =
             Credentials::new((!tls).then_some("set `port.certificate` and `port.key`"));
+        let mut named_for_keys = BTreeSet::new();
         for client in self.clients.iter().flatten() {
             let about = |what: &str| format!("`port.clients` entry \"{}\" {what}", client.name);
-            if let Err(bad) = credentials.add(client.token_sha256, client.certificate_sha256) {
-                return wrong(about(bad.problem), bad.remedy);
+            let (token, certificate) = (client.token_sha256, client.certificate_sha256);
+            if !client.charter_keys {
+                if let Err(bad) = credentials.add(token, certificate) {
+                    return wrong(about(bad.problem), bad.remedy);
+                }
+            } else if token.or(certificate).is_some() || !named_for_keys.insert(&client.name) {
+                let problem = about("has `charter_keys`, and a credential or a twin");
+                return wrong(problem, "give each name one such entry, with no hash");
             }
             let requests = client.requests.map(u64::from);
             let rates = [

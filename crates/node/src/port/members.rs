@@ -1,5 +1,5 @@
-//! Which of the listed clients the charters keep out: those of a former member, and those whose token
-//! was not made for this node.
+//! Whom the charters admit by their keys, and which of the listed clients they keep out: those of a
+//! former member, and those whose token was not made for this node.
 //!
 //! A node's key opens no client port. But an expelled firm's gateways and tools are listed at every other firm's, and
 //! it must not take each of those operators to lock them out.
@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidelog_api::key_in_token;
-use tidelog_core::{Charter, Cluster, Digest, NodeId};
+use tidelog_core::{Charter, Cluster, Digest, MemberKey, NodeId, Verifier};
 
 use super::config::ClientEntry;
 
@@ -17,6 +17,9 @@ use super::config::ClientEntry;
 pub struct Members {
     present: BTreeSet<String>,
     former: BTreeSet<String>,
+    /// The keys of the payers and parties, with their names. A party never leaves the charter, so
+    /// that of a former member is left out here.
+    pub(super) keys: Vec<(String, MemberKey)>,
     /// Every signing key that this node has had, in hex, unless it is a founding validator.
     own_keys: Option<BTreeSet<String>>,
 }
@@ -52,6 +55,15 @@ impl Members {
                 if stay.contains(&node.id) { &mut members.present } else { &mut members.former };
             names.insert(node.operator.name.clone());
         }
+        let rules = charters[charters.len() - 1].signers().rules();
+        for payer in rules.payers.iter() {
+            let keys = payer.keys.iter().map(|it| MemberKey::Payer(it.public));
+            members.keys.extend(keys.map(|key| (payer.name.clone(), key)));
+        }
+        for party in rules.parties.iter() {
+            let key = (party.name.clone(), MemberKey::View(party.view_key));
+            members.keys.extend((!members.has_left(&party.name)).then_some(key));
+        }
         let is_founder = charters[0].terms().seats.iter().any(|it| it.node.id == me);
         members.own_keys = (!is_founder).then_some(own_keys);
         members
@@ -68,12 +80,16 @@ impl Members {
         }
     }
 
+    fn has_left(&self, name: &str) -> bool {
+        self.former.contains(name) && !self.present.contains(name)
+    }
+
     /// An entry that names its member is admitted only while that is one. Any other is, unless it has the name
     /// of a node that has left, or of a payer that is struck off.
     pub(super) fn admit(&self, client: &ClientEntry) -> bool {
         let is_admitted = match &client.member {
             Some(member) => self.present.contains(member),
-            None => self.present.contains(&client.name) || !self.former.contains(&client.name),
+            None => !self.has_left(&client.name),
         };
         if !is_admitted {
             let (name, member) = (&client.name, client.member.as_ref().unwrap_or(&client.name));

@@ -37,11 +37,10 @@ pub struct Client {
     entry: Mutex<Arc<ClientEntry>>,
     unanswered: Arc<Semaphore>,
     receipt_reserve: Arc<Budget>,
-    submit_rate: RateLimiter,
+    rates: Arc<Rates>,
     carried: Arc<Budget>,
     listings: Arc<Budget>,
-    /// Like `turn`, one for what it reads as a payer and one for all else, by [`Purpose`].
-    read_rate: Mutex<[Arc<ReadRate>; 2]>,
+    /// One for what it reads as a payer and one for all else, by [`Purpose`].
     turn: [tokio::sync::Mutex<()>; 2],
     archive_turn: tokio::sync::Mutex<()>,
     /// Apart from `read_share`, so that the receipt of a retry does not wait for the client's reads.
@@ -49,19 +48,31 @@ pub struct Client {
     read_share: Share,
 }
 
+/// What has been spent of the rates. All keys of a member share that with the entry of its name.
+pub struct Rates {
+    submit: RateLimiter,
+    /// By [`Purpose`].
+    read: Mutex<[Arc<ReadRate>; 2]>,
+}
+
+impl Default for Rates {
+    fn default() -> Self {
+        Self { submit: RateLimiter::new(BURST), read: Mutex::default() }
+    }
+}
+
 impl Client {
     /// A client with room for as many transactions as `shares` usual ones.
-    pub fn new(entry: ClientEntry, shares: usize) -> Self {
+    pub fn new(entry: ClientEntry, shares: usize, rates: Arc<Rates>) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         Self {
             id: NEXT.fetch_add(1, Ordering::Relaxed),
             entry: Mutex::new(Arc::new(entry)),
             unanswered: Arc::new(Semaphore::new(shares * UNANSWERED)),
             receipt_reserve: Budget::new(shares * RESERVE_BYTES),
-            submit_rate: RateLimiter::new(BURST),
+            rates,
             carried: Budget::new(shares * CARRIED_BYTES),
             listings: Budget::new(shares * LISTINGS),
-            read_rate: Mutex::default(),
             turn: Default::default(),
             archive_turn: Default::default(),
             submit_share: Share::default(),
@@ -78,7 +89,7 @@ impl Client {
     }
 
     fn bill(&self, purpose: Purpose) -> Bill {
-        Bill::new(self.read_rate.lock()[purpose as usize].clone(), self.entry().read_bytes_per_s)
+        Bill::new(self.rates.read.lock()[purpose as usize].clone(), self.entry().read_bytes_per_s)
     }
 }
 
@@ -89,7 +100,7 @@ impl Role for Client {
         if keeps_rights {
             if new.read_bytes_per_s != self.entry().read_bytes_per_s {
                 // Its debts are times at the old rate.
-                *self.read_rate.lock() = Default::default();
+                *self.rates.read.lock() = Default::default();
             }
             *self.entry.lock() = new;
         }
@@ -182,7 +193,7 @@ impl Permit {
         if let Some(cost) =
             self.cost(header.count, header.length as usize).filter(|it| !it.is_zero())
         {
-            let rate = &self.0.role().submit_rate;
+            let rate = &self.0.role().rates.submit;
             rate.spend(Duration::ZERO).await;
             rate.overdraw(cost);
         }
@@ -215,11 +226,11 @@ impl Permit {
 
     /// Room for `count` transactions of `bytes` in all, until they are answered.
     pub fn room(&self, count: u32, bytes: usize) -> Result<OwnedSemaphorePermit, Rejection> {
-        let Client { unanswered, submit_rate, .. } = self.0.role();
+        let Client { unanswered, rates, .. } = self.0.role();
         let over = |what| Rejection::from(self.0.busy(what));
         let room = unanswered.clone().try_acquire_many_owned(count);
         let room = room.map_err(|_| over("has too many transactions waiting"))?;
-        if self.cost(count, bytes).is_some_and(|cost| !submit_rate.try_spend(cost)) {
+        if self.cost(count, bytes).is_some_and(|cost| !rates.submit.try_spend(cost)) {
             return Err(over("is above its rate of submission"));
         }
         Ok(room)
@@ -229,10 +240,10 @@ impl Permit {
     /// is not held back, since that would leave a client in doubt of what is saved. Its next request is.
     pub fn charge_proof(&self, right: Right, bytes: usize) {
         let (client, entry) = (self.0.role(), self.0.role().entry());
-        let read_rate = client.read_rate.lock()[self.1 as usize].clone();
+        let read_rate = client.rates.read.lock()[self.1 as usize].clone();
         match (right, entry.submit_bytes_per_s, entry.read_bytes_per_s) {
             (Right::Submit, Some(rate), _) => {
-                _ = client.submit_rate.overdraw(time_for(bytes, rate))
+                _ = client.rates.submit.overdraw(time_for(bytes, rate))
             }
             (Right::Read, _, Some(rate)) => read_rate.charge_receipt(time_for(bytes, rate)),
             _ => {}
@@ -288,7 +299,7 @@ mod tests {
 
     fn reading_at(bytes_per_s: u64) -> Client {
         let entry = format!("name = 'a'\nrights = ['read']\nread_bytes_per_s = {bytes_per_s}");
-        Client::new(toml::from_str(&entry).unwrap(), 1)
+        Client::new(toml::from_str(&entry).unwrap(), 1, Arc::default())
     }
 
     #[tokio::test]

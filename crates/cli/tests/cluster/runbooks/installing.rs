@@ -103,9 +103,8 @@ fn an_installed_validator_keeps_its_genesis_record_and_votes() {
 async fn an_installed_gateway_pays() {
     let mut cluster = machine();
     cluster.start_all();
-    let rcgen::CertifiedKey { cert, signing_key } =
-        rcgen::generate_simple_self_signed(["gateway.example".into()]).unwrap();
-    fs::write(cluster.path("identity.pem"), cert.pem() + &signing_key.serialize_pem()).unwrap();
+    let rcgen::CertifiedKey { cert, .. } =
+        rcgen::generate_simple_self_signed(["port.example".into()]).unwrap();
     run(
         &cluster,
         "cp .tidelog/cluster.toml .tidelog/payer-0/payer.key .tidelog/payer-0/view.keys .; mkdir ports",

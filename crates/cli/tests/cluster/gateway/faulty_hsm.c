@@ -1,0 +1,49 @@
+// A PKCS#11 module that is SoftHSM, but for the faults that files in the working directory ask for.
+
+#include <dlfcn.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+
+typedef unsigned long Word;
+
+// CK_FUNCTION_LIST: a version, and the functions in the order of the standard.
+enum { FINALIZE = 1, LOGIN = 18, SIGN = 43 };
+typedef struct {
+    unsigned char version[2];
+    void *functions[68];
+} List;
+
+static List *real, own;
+
+static int exists(const char *name) { return access(name, F_OK) == 0; }
+
+static Word login(Word session, Word user, void *pin, Word length) {
+    FILE *logins = fopen("hsm-logins", "a");
+    fputc('.', logins);
+    fclose(logins);
+    return ((Word(*)(Word, Word, void *, Word))real->functions[LOGIN])(session, user, pin, length);
+}
+
+static Word sign(Word session, void *data, Word length, unsigned char *signature, Word *size) {
+    const Word device_removed = 0x32;
+    while (exists("hsm-hangs")) usleep(10000);
+    if (exists("hsm-is-slow")) usleep(100000);
+    if (exists("hsm-fails")) return device_removed;
+    if (unlink("hsm-restarts") == 0) ((Word(*)(void *))real->functions[FINALIZE])(NULL);
+    Word (*call)(Word, void *, Word, void *, Word *) = real->functions[SIGN];
+    Word result = call(session, data, length, signature, size);
+    if (signature && exists("hsm-lies")) signature[0] ^= 1;
+    return result;
+}
+
+Word C_GetFunctionList(List **list) {
+    setenv("SOFTHSM2_CONF", "softhsm2.conf", 1);
+    Word (*get)(List **) = dlsym(dlopen(SOFTHSM, RTLD_NOW), "C_GetFunctionList");
+    Word result = get(&real);
+    own = *real;
+    own.functions[LOGIN] = login;
+    own.functions[SIGN] = sign;
+    *list = &own;
+    return result;
+}

@@ -1,0 +1,55 @@
+//! The port's end of the proof by which a gateway shows keys of the charter. `tidelog_core` has its
+//! format. Whether a key is listed is decided for each request, in `access_list`.
+
+use std::io;
+
+use tidelog_core::{
+    Binding, Challenge, KEY_PROOF_ALPN, KeyOffer, MemberKey, PayerProof, ViewProof,
+};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::rustls::{ProtocolVersion, ServerConnection};
+
+/// The binding of a connection whose caller will send a proof. Only TLS 1.3 has one that a node
+/// cannot bring about on a second connection.
+pub fn binding(tls: &ServerConnection) -> io::Result<Option<Binding>> {
+    if tls.alpn_protocol() != Some(KEY_PROOF_ALPN) {
+        return Ok(None);
+    }
+    if tls.protocol_version() != Some(ProtocolVersion::TLSv1_3) {
+        return Err(io::Error::other("a key is proven only over TLS 1.3"));
+    }
+    let exported = tls.export_keying_material([0; 32], Binding::LABEL, None);
+    exported.map(|it| Some(Binding(it))).map_err(io::Error::other)
+}
+
+/// The keys that the caller proves. It fails if any proof is false.
+pub async fn receive_key_proof(
+    stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+    binding: &Binding,
+) -> io::Result<Vec<MemberKey>> {
+    let is_false = || io::Error::other("the proof of a key is false");
+    match KeyOffer::from_byte(stream.read_u8().await?).ok_or_else(is_false)? {
+        KeyOffer::Nothing => Ok(Vec::new()),
+        KeyOffer::Payer => {
+            let mut proof = PayerProof(Default::default());
+            stream.read_exact(proof.0.as_flattened_mut()).await?;
+            Ok(vec![proof.verify(binding).ok_or_else(is_false)?])
+        }
+        KeyOffer::View => {
+            let challenge = Challenge::new(rand::random());
+            stream.write_all(&challenge.public).await?;
+            stream.flush().await?;
+            let count = usize::from(stream.read_u8().await?);
+            if count > ViewProof::MOST {
+                return Err(io::Error::other("it proves too many keys"));
+            }
+            let mut keys = Vec::with_capacity(count);
+            for _ in 0..count {
+                let mut proof = ViewProof(Default::default());
+                stream.read_exact(proof.0.as_flattened_mut()).await?;
+                keys.push(proof.verify(&challenge, binding).ok_or_else(is_false)?);
+            }
+            Ok(keys)
+        }
+    }
+}
