@@ -392,17 +392,17 @@ impl Instance {
     /// Helps such a proposal on with the certificates, if they have all come.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
         let waiting = self.current.proposer.iter_mut().filter(|it| it.early_since().is_some());
-        waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes));
+        waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes, &self.state.new_view));
     }
 
-    /// Proposes the dictated cut, or else all that is certified and all that it has voted for in
-    /// the `early` lanes, with a `leader` to follow. `which` says what claims to verify first. A leader that doubts its clock has no fresh
+    /// Proposes the dictated cut, or else all that is certified and the `early` tips,
+    /// with a `leader` to follow. `which` says what claims to verify first. A leader that doubts its clock has no fresh
     /// cut to offer, and leaves its view, which makes everybody leave it (rule T4).
     pub fn propose(
         &mut self,
         cx: &mut Context,
         lanes: &mut Lanes,
-        (early, which): (&ValidatorSet, Claims),
+        (early, which): (&[Tip], Claims),
         leader: ValidatorId,
     ) {
         assert!(self.may_propose(cx), "a proposer has one proposal in a view (rule A2)");
@@ -418,7 +418,9 @@ impl Instance {
                 let Certified { tips: certified, certificates, unverified } =
                     lanes.certified(cx, &everyone, which);
                 claimed.extend(certified.iter().filter(|tip| unverified.contains(tip.lane)));
-                let early = early.iter().filter_map(|lane| Some(lanes.uncertified(lane).last()?.0));
+                // A claim may just have proved false, and what follows it then has no way to the cut.
+                let follows = |tip: &Tip| lanes.uncertified(tip.lane).any(|it| it.0 == *tip);
+                let early = early.iter().copied().filter(follows);
                 let tips: BTreeMap<_, _> =
                     certified.into_iter().chain(early).map(|tip| (tip.lane, tip)).collect();
                 let cut = Cut { tips: tips.into_values().collect(), leader, timestamp };

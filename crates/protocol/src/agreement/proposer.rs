@@ -32,9 +32,10 @@ pub(super) struct Proposer {
 impl Proposer {
     pub fn new(cx: &Context, proposal: OwnProposal, claimed: Vec<Tip>) -> Self {
         let unproven = proposal.fresh.iter().flat_map(|(cut, shown)| uncertified(&cut.tips, shown));
+        let early = Vec::from_iter(unproven.filter(|tip| !claimed.contains(tip)));
         Self {
-            early: unproven.filter(|tip| !claimed.contains(tip)).collect(),
-            unverified: lanes_of(&claimed),
+            unverified: claimed.iter().chain(&early).map(|tip| tip.lane).collect(),
+            early,
             claimed,
             proposed_at: cx.now(),
             lock_votes: Tally::new(Statement::Lock(proposal.ballot)),
@@ -51,19 +52,22 @@ impl Proposer {
         (self.lock_certificate.is_none() && !is_proven).then_some(self.proposed_at)
     }
 
-    /// Once all its early tips have certificates, sends those to the validators that have not voted.
-    /// A tip whose claim proves false counts as an early one.
-    pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
+    /// Once all its early tips have certificates, repeats the proposal to the validators that have
+    /// not voted. Each then asks for just what it lacks, and is now answered. A tip whose claim
+    /// proves false counts as an early one.
+    pub fn certify_early_tips(
+        &mut self,
+        cx: &mut Context,
+        lanes: &mut Lanes,
+        new_view: &Option<ViewChangeCertificate>,
+    ) {
         let claimed = std::mem::take(&mut self.claimed);
         self.early.extend(uncertified(&claimed, &lanes.certificates(cx, &lanes_of(&claimed))));
         self.early.retain(|tip| !lanes.is_ordered(tip));
         let certificates = lanes.certificates(cx, &lanes_of(&self.early));
         if uncertified(&self.early, &certificates).next().is_none() {
             self.early.clear();
-            let to = self.lock_votes.missing(&cx.env.everyone());
-            for certificate in certificates {
-                cx.forward(to.clone(), certificate);
-            }
+            self.send_latest(cx, &cx.env.everyone(), new_view);
         }
     }
 

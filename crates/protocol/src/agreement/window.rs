@@ -194,7 +194,7 @@ impl Agreement {
         cx: &mut Context,
         lanes: &mut Lanes,
         number: BlockNumber,
-        trust: (&ValidatorSet, Claims),
+        trust: (&[Tip], Claims),
         leader: ValidatorId,
     ) {
         self.instance(cx, number).propose(cx, lanes, trust, leader);

@@ -13,8 +13,6 @@ use super::voter::Voter;
 use crate::context::Context;
 use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Offer, Record, SignedHeader};
 
-/// How many of its last ordered tips a lane remembers, for compact cuts that are a little behind.
-const PAST_TIPS: usize = 8;
 /// After this many versions there are about half as many new claims.
 const VERIFY_AFTER: u64 = 16;
 
@@ -51,7 +49,8 @@ pub(crate) struct Certified {
 struct Lane {
     voter: Voter,
     certificates: Certificates,
-    past: VecDeque<Tip>,
+    /// What the last W blocks have taken of it. An open instance's cut may name any of those.
+    past: VecDeque<(BlockNumber, Tip)>,
 }
 
 /// Whether `certificate` is good in every instance that the `head` with these `fences` opens.
@@ -180,9 +179,8 @@ impl Lanes {
         cx.env.loads.on_ordered(&taken);
         for (lane, tip) in self.lanes.iter_mut().zip(&block.tips) {
             lane.voter.on_loads(cx);
+            while lane.past.pop_front_if(|it| it.0.plus(cx.env.window()) <= head).is_some() {}
             if lane.voter.ordered != *tip {
-                lane.past.push_front(*tip);
-                lane.past.truncate(PAST_TIPS);
                 lane.voter.on_ordered(cx, *tip);
                 lane.certificates.on_ordered(tip.id());
             }
@@ -192,7 +190,9 @@ impl Lanes {
             }
         }
         for header in &taken {
-            self.lanes[header.lane.index()].voter.rates.on_ordered(cx.now(), header);
+            let lane = &mut self.lanes[header.lane.index()];
+            lane.voter.rates.on_ordered(cx.now(), header);
+            lane.past.push_back((head, header.tip()));
         }
         self.fences.insert(block.block.number, block.fences.clone());
         self.fences.retain(|number, _| number.plus(cx.env.window()) > block.block.number);
@@ -411,7 +411,7 @@ impl Lanes {
     pub fn likely_tip(&self, lane: ValidatorId, id: BatchId) -> Option<Tip> {
         let Lane { voter, certificates, past } = &self.lanes[lane.index()];
         let certified = certificates.at(id).map(|held| held.tip);
-        let ordered = || past.iter().find(|tip| tip.id() == id).copied();
+        let ordered = || past.iter().map(|it| it.1).find(|tip| tip.id() == id);
         certified.or_else(|| voter.voted(id).map(|it| *it.0)).or_else(ordered)
     }
 
@@ -437,5 +437,42 @@ impl Lanes {
     pub fn accused(&self) -> Vec<ValidatorId> {
         let accused = self.lanes.iter().filter(|lane| lane.voter.accused);
         accused.map(|lane| lane.voter.ordered.lane).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use tidelog_core::{Counting, Generation, Keyring, Rules, deal};
+
+    use super::*;
+
+    /// Two leaders may take turns, and the later cut then names a batch in the midst of the earlier.
+    #[test]
+    fn a_compact_cut_may_name_any_batch_that_one_of_the_last_blocks_has_taken() {
+        let (committee, secrets) =
+            deal(4, Rules::for_size(4), &mut ChaCha8Rng::seed_from_u64(0)).unwrap();
+        let committee = Arc::new(committee);
+        let signer = Arc::new(Keyring::new(committee.clone(), &secrets[0]).unwrap());
+        let cx = &mut Context::new(committee.clone(), signer, Duration::ZERO, 0);
+        let mut block = FullBlock::genesis(cx.thresholds());
+        let mut lanes = Lanes::new(cx, &[], &[&block]);
+        let first = Header::opening(ValidatorId(1), Generation(1));
+        let second = Header { height: Height(2), parent: first.digest(), ..first };
+        let (mut taken, mut tips) = (vec![first, second], block.tips.clone());
+        tips[1] = second.tip();
+
+        let is_known = (0..=cx.env.window()).map(|_| {
+            let (counting, taken) = (Counting::of(&*committee), std::mem::take(&mut taken));
+            block = block.child(&counting, Digest::ZERO, None, taken, tips.clone(), Bytes::new());
+            lanes.on_block(cx, &block);
+            lanes.likely_tip(first.lane, first.id()) == Some(first.tip())
+        });
+        assert_eq!(Vec::from_iter(is_known), [true, true, true, true, false]);
     }
 }

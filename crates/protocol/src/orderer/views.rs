@@ -7,7 +7,7 @@ use crate::agreement::{Agreement, Routes};
 use crate::context::Context;
 use crate::dispersal::{Claims, Lanes};
 use crate::ledger::Ledger;
-use crate::policy::{OpenView, Policy, Uncertified};
+use crate::policy::{OpenView, Policy};
 use crate::wire::LinkMessage;
 
 pub(super) struct Views<'a> {
@@ -72,20 +72,12 @@ impl Views<'_> {
         }
     }
 
-    /// The lanes that it may propose beyond their certificates. Everybody keeps track of them, since
-    /// anybody may be named leader.
-    fn early_lanes(&mut self) -> ValidatorSet {
+    /// Times the certificates of the batches that it has voted for. Everybody does, since anybody
+    /// may be named leader.
+    fn time_certificates(&mut self) {
         let Self { cx, policy, lanes, .. } = self;
-        if !cx.rules().has_leader(View(0)) {
-            return ValidatorSet::default();
-        }
-        let uncertified = cx.thresholds().validators().filter_map(|lane| {
-            let mut batches = lanes.uncertified(lane);
-            let (lowest, length) = batches.next()?;
-            let all = batches.map(|it| u64::from(it.1)).sum::<u64>() + u64::from(length);
-            Some(Uncertified { lowest, bytes: (length, all) })
-        });
-        policy.early_lanes(&cx.env, &Vec::from_iter(uncertified))
+        let uncertified = cx.thresholds().validators().flat_map(|lane| lanes.uncertified(lane));
+        policy.on_uncertified(&cx.env, &Vec::from_iter(uncertified));
     }
 
     /// The claims that a proposer in `view` must verify.
@@ -115,7 +107,9 @@ impl Views<'_> {
     /// Proposes wherever this validator is a proposer. Unless others wait for it, it does so only at
     /// the policy's pace, and only if it has a batch that it has not yet proposed.
     fn propose(&mut self) {
-        let (early, none) = (self.early_lanes(), ValidatorSet::default());
+        if self.cx.rules().has_leader(View(0)) {
+            self.time_certificates();
+        }
         let Self { cx, policy, lanes, agreement, .. } = self;
         for (place, number) in agreement.undecided().into_iter().enumerate() {
             if !agreement.may_propose(cx, number) {
@@ -131,17 +125,18 @@ impl Views<'_> {
                 }
                 _ => true,
             };
-            let early = if view == View(0) { &early } else { &none };
-            let has_news = || {
-                let early = early.iter().filter_map(|lane| Some(lanes.uncertified(lane).last()?.0));
-                let mut tips = lanes.claimed().copied().chain(early);
-                begun || !tips.all(|tip| agreement.has_proposed(&tip))
-            };
+            let is_first_leader = view == View(0) && leader.is_some();
+            let early = if is_first_leader { policy.early_tips(&mut cx.env) } else { Vec::new() };
+            let has_news =
+                || begun || !lanes.claimed().chain(&early).all(|tip| agreement.has_proposed(tip));
             if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
                 let incumbents = agreement.leaders().values().map(|it| it[0]).collect();
-                let leader = policy.nominate(&cx.env, view, &incumbents);
+                // A dictated cut is old and has its leader, so the next fresh one follows at once.
+                let is_fresh = !agreement.is_dictated(number);
+                let leader =
+                    if is_fresh { policy.nominate(&cx.env, view, &incumbents) } else { cx.me() };
                 let which = Self::claims_in(cx, policy, view);
-                agreement.propose(cx, lanes, number, (early, which), leader);
+                agreement.propose(cx, lanes, number, (&early, which), leader);
             }
         }
     }

@@ -8,6 +8,10 @@
 //! A leader can also keep its proposals from f validators, who are too few to depose it. Blocks then
 //! come faster than their cuts could be fetched one by one. So a validator that lacks part of a decided
 //! block asks for whole decisions at once, which brings all that it has missed.
+//!
+//! Those answers would fill a thin link, and so make each other late. A validator on such a link
+//! still needs the haste while a quorum may need its vote. But once it is *left behind* by over W
+//! blocks, it asks one peer at a time, and waits for as long as the answer is still arriving.
 
 use std::time::Duration;
 
@@ -39,6 +43,8 @@ pub(super) struct CatchUp {
     behind: Option<Backoff>,
     /// Until when the answer to the last such request may still be arriving.
     answered_by: Duration,
+    /// The last block that this answer should bring, if the validator had been left behind.
+    expected: Option<BlockNumber>,
     /// When to ask for their proofs. A claim that nobody backs up must not put that off.
     ask_for_proofs: Option<Duration>,
     fast_forward: Option<Attempt>,
@@ -51,13 +57,23 @@ struct Attempt {
 }
 
 impl Lag<'_> {
+    /// Whether its link is thin, and the others have decided an instance without it (rule A11).
+    fn is_left_behind(&self, env: &Env, links: &Links) -> bool {
+        links.is_thin() && self.cluster_block > self.head.plus(env.window())
+    }
+
     fn holders(&self, number: BlockNumber) -> impl Iterator<Item = ValidatorId> {
         (0..).map(ValidatorId).zip(self.newest).filter(move |it| *it.1 >= number).map(|it| it.0)
     }
 }
 
 impl CatchUp {
-    pub fn on_block(&mut self, head: BlockNumber) {
+    pub fn on_block(&mut self, env: &Env, links: &Links, head: BlockNumber) {
+        if self.expected.take_if(|last| *last <= head).is_some() {
+            self.answered_by = env.now;
+        } else if self.expected.is_some() {
+            self.answered_by = env.now + patience(links);
+        }
         (self.assembling, self.behind, self.ask_for_proofs) = (None, None, None);
         self.fast_forward.take_if(|attempt| attempt.target <= head);
     }
@@ -73,8 +89,9 @@ impl CatchUp {
         let first = self.assembling.is_none();
         let again = Backoff::new(env.now, patience(links));
         let (_, again) = self.assembling.get_or_insert((has_cut, again));
-        (again.due(env) || first)
-            .then(|| pick(env, links, env.thresholds.validators(), again.attempts))
+        let is_due = again.due(env) || first;
+        let attempt = if self.expected.is_some() { 0 } else { again.attempts };
+        is_due.then(|| pick(env, links, env.thresholds.validators(), attempt))
     }
 
     /// Whom to ask now for the decisions after the head.
@@ -85,20 +102,33 @@ impl CatchUp {
         lag: &Lag,
     ) -> Vec<ValidatorId> {
         let behind = self.behind.get_or_insert(Backoff::new(env.now, patience(links)));
-        if self.assembling.is_some() && behind.attempts == 0 && env.reached(self.answered_by) {
+        let is_left_behind = lag.is_left_behind(env, links);
+        let is_pressing = self.assembling.is_some() || is_left_behind;
+        if is_pressing && behind.attempts == 0 && env.reached(self.answered_by) {
             *behind = Backoff::at_once(env.now, patience(links));
         }
         if !behind.due(env) {
             return Vec::new();
         }
         self.answered_by = env.now + patience(links);
-        pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1)
+        let last = lag.cluster_block.min(lag.head.plus(LedgerMessage::DECISIONS));
+        self.expected = is_left_behind.then_some(last);
+        match self.expected {
+            Some(last) => pick(env, links, lag.holders(last), 0),
+            None => pick(env, links, lag.holders(lag.head.next()), behind.attempts - 1),
+        }
     }
 
     /// Whom to ask now for the proofs of those decisions.
-    pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
+    pub fn sources_of_proofs(
+        &mut self,
+        env: &mut Env,
+        links: &Links,
+        lag: &Lag,
+    ) -> Vec<ValidatorId> {
         let next = env.now + GRACE;
-        if lag.next_is_decided || !env.reached(*self.ask_for_proofs.get_or_insert(next)) {
+        let has_use = !lag.next_is_decided && !lag.is_left_behind(env, links);
+        if !has_use || !env.reached(*self.ask_for_proofs.get_or_insert(next)) {
             return Vec::new();
         }
         self.ask_for_proofs = Some(next);
@@ -161,4 +191,47 @@ fn pick(
     others.sort_by_key(|peer| links.round_trip_as_leader(env, *peer).unwrap_or(Duration::MAX));
     others.truncate(2 * env.thresholds.f + count);
     others.into_iter().sample(&mut env.rng, count)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::{Rules, Thresholds};
+
+    use super::*;
+
+    /// How many peers validator 0 of 31 asks for decisions and for proofs in each of 20 steps of
+    /// half of [`GRACE`]. The others have block `newest`, and it applies the block that `head` gives.
+    fn requests(mbps: f64, newest: u64, head: impl Fn(u64) -> u64) -> [Vec<usize>; 2] {
+        let rules = Rules::for_size(31);
+        let env = &mut Env::new(ValidatorId(0), Thresholds::of(31), rules, Duration::ZERO, 0);
+        let (mut links, mut policy) = (Links::new(env), CatchUp::default());
+        links.on_link_rate(env, mbps * 125e3);
+        let (mut asked, newest) = ([Vec::new(), Vec::new()], [BlockNumber(newest); 31]);
+        for step in 1..=20 {
+            env.now += GRACE / 2;
+            let (is_new, head) = (head(step) > head(step - 1), BlockNumber(head(step)));
+            if is_new {
+                policy.on_block(env, &links, head);
+            }
+            let lag =
+                Lag { head, next_is_decided: false, cluster_block: newest[0], newest: &newest };
+            asked[0].push(policy.sources_of_decisions(env, &links, &lag).len());
+            asked[1].push(policy.sources_of_proofs(env, &links, &lag).len());
+        }
+        asked
+    }
+
+    #[test]
+    fn a_validator_on_a_thin_link_asks_several_peers_at_once_only_while_its_vote_may_be_needed() {
+        let most =
+            |mbps, newest| requests(mbps, newest, |_| 0).map(|it| it.into_iter().max().unwrap());
+        assert_eq!([most(200.0, 5), most(2.0, 4), most(2.0, 5)], [[4, 11], [4, 11], [1, 0]]);
+    }
+
+    #[test]
+    fn a_validator_that_is_left_behind_asks_again_just_when_the_whole_answer_has_come() {
+        let [decisions, _] = requests(2.0, 100, |step| step - step.min(1));
+        let steps = (0..).zip(decisions).filter(|it| it.1 > 0).map(|it| it.0);
+        assert_eq!(Vec::from_iter(steps), [0, LedgerMessage::DECISIONS]);
+    }
 }

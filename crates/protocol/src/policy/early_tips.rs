@@ -7,10 +7,15 @@
 //! An owner can seem so to the leader alone, and therefore early tips are also given up for a while
 //! whenever a lane or the votes on a proposal are late. On real links that happens every few
 //! seconds, and is over at once. So only a relapse makes the pause long.
+//!
+//! While over f downlinks are too thin for all chunks, every quorum has a voter that vouches by
+//! certificates. A batch is then proposed just so early that its certificate should come while the
+//! far votes are under way, or each block would wait for its slowest lane.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use tidelog_core::{BatchId, Tip, ValidatorSet};
+use tidelog_core::Tip;
 
 use super::ban::Ban;
 use super::parameters::ordering::views::{
@@ -26,24 +31,60 @@ pub(super) struct EarlyTips {
     ban: Ban,
 }
 
-/// The batches of one lane that have this validator's vote and no certificate.
-#[derive(Clone, Copy)]
-pub(crate) struct Uncertified {
-    pub lowest: Tip,
-    /// The length of that one, and of all.
-    pub bytes: (u32, u64),
-}
-
 #[derive(Clone, Default)]
 struct Lane {
-    /// The lowest such batch, its length, and since when it has been that.
-    uncertified: Option<(BatchId, u32, Duration)>,
-    /// Whether that batch has been fit to be an early tip.
+    /// Its batches that have this validator's vote and no certificate, lowest first.
+    uncertified: VecDeque<Voted>,
+    /// Since when the first has been the lowest.
+    lowest_since: Duration,
+    /// Whether they are fit to be early tips, and whether the lowest has ever been.
+    is_trusted: bool,
     was_trusted: bool,
     /// The most bytes a second that its certificates have shown. Each late one halves that.
     rate: f64,
-    /// How long its batches have lately had no certificate. A slow one is forgotten a quarter at a time.
+    /// How long its lowest batch has lately stayed so. A slow one is forgotten a quarter at a time.
     took: Option<Duration>,
+    /// How long after the vote its certificates have lately come.
+    delay: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Voted {
+    tip: Tip,
+    length: u32,
+    at: Duration,
+}
+
+impl Lane {
+    /// Takes its `uncertified` batches. Returns whether one that it trusted has come close to
+    /// costing a view.
+    fn update(&mut self, now: Duration, uncertified: &[(Tip, u32)], prompt: Duration) -> bool {
+        let (lowest, mut is_surprised) = (uncertified.first().map(|it| it.0), false);
+        if let Some(gone) = self.uncertified.front().filter(|it| Some(it.tip) != lowest) {
+            let took = (now - self.lowest_since).min(4 * PROMPT);
+            is_surprised = std::mem::take(&mut self.was_trusted) && took > prompt * 3 / 2;
+            let took_lately = took.max(self.took.unwrap_or_default() * 3 / 4);
+            let shown = f64::from(gone.length) / took_lately.max(prompt / 4).as_secs_f64();
+            let kept = if took < prompt { self.rate } else { self.rate / 2.0 };
+            (self.took, self.rate) = (Some(took_lately), shown.max(kept));
+            let delay = (now - gone.at).min(4 * PROMPT);
+            self.delay = delay.max((self.delay * 3 + delay) / 4);
+            while self.uncertified.pop_front_if(|it| Some(it.tip) != lowest).is_some() {}
+            self.lowest_since = now;
+        } else if self.uncertified.is_empty() {
+            self.lowest_since = now;
+        }
+        self.uncertified.truncate(uncertified.len());
+        let new = uncertified[self.uncertified.len()..].iter();
+        self.uncertified.extend(new.map(|&(tip, length)| Voted { tip, length, at: now }));
+
+        let bytes: f64 = uncertified.iter().map(|it| f64::from(it.1)).sum();
+        let fits = bytes <= self.rate.max(LEAST_RATE) * (prompt * 3 / 2).as_secs_f64();
+        let is_prompt = self.took.is_some_and(|last| last.max(now - self.lowest_since) < prompt);
+        self.is_trusted = lowest.is_some() && fits && is_prompt;
+        self.was_trusted |= self.is_trusted;
+        is_surprised
+    }
 }
 
 /// The timeout grows when the network is in trouble, which is no time for early tips.
@@ -91,41 +132,31 @@ impl EarlyTips {
         !self.ban.holds(env) && env.thresholds.validators().all(|id| env.listens_to(id))
     }
 
-    /// Takes the `uncertified` batches of each lane that has some, by rising lane. Returns those of
-    /// these lanes whose certificates should be prompt.
-    pub fn lanes(
-        &mut self,
-        env: &Env,
-        uncertified: &[Uncertified],
-        timeout: Duration,
-    ) -> ValidatorSet {
-        let (mut tips, mut early) = (uncertified.iter().peekable(), ValidatorSet::default());
-        let (prompt, mut is_surprised) = (prompt(timeout), false);
+    /// Takes the batches that have this validator's vote and no certificate, with their lengths, by
+    /// rising lane and height.
+    pub fn on_uncertified(&mut self, env: &Env, batches: &[(Tip, u32)], timeout: Duration) {
+        let mut batches = batches.chunk_by(|a, b| a.0.lane == b.0.lane).peekable();
+        let mut is_surprised = false;
         for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
-            let waiting = tips.next_if(|it| it.lowest.lane == id);
-            let lowest = waiting.map(|it| it.lowest.id());
-            if let Some((_, length, since)) = lane.uncertified.take_if(|it| Some(it.0) != lowest) {
-                let took = (env.now - since).min(4 * PROMPT);
-                // Had that batch been proposed early, it would have been close to costing a view.
-                is_surprised |= std::mem::take(&mut lane.was_trusted) && took > prompt * 3 / 2;
-                let took_lately = took.max(lane.took.unwrap_or_default() * 3 / 4);
-                let shown = f64::from(length) / took_lately.max(prompt / 4).as_secs_f64();
-                let kept = if took < prompt { lane.rate } else { lane.rate / 2.0 };
-                (lane.took, lane.rate) = (Some(took_lately), shown.max(kept));
-            }
-            let Some(Uncertified { lowest, bytes: (length, bytes) }) = waiting else { continue };
-            let (.., since) = *lane.uncertified.get_or_insert((lowest.id(), *length, env.now));
-            let fits = *bytes as f64 <= lane.rate.max(LEAST_RATE) * (prompt * 3 / 2).as_secs_f64();
-            if fits && lane.took.is_some_and(|last| last.max(env.now - since) < prompt) {
-                lane.was_trusted = true;
-                early.insert(id);
-            }
+            let uncertified = batches.next_if(|it| it[0].0.lane == id).unwrap_or_default();
+            is_surprised |= lane.update(env.now, uncertified, prompt(timeout));
         }
         if is_surprised {
             self.pause(env);
         }
+    }
+
+    /// The highest of those batches in each lane whose certificates should be prompt. With a
+    /// `lead`, they must be expected within that time.
+    pub fn tips(&self, env: &mut Env, lead: Option<Duration>) -> Vec<Tip> {
         let is_allowed = env.now >= self.paused_until && !self.ban.holds(env);
-        if is_allowed { early } else { ValidatorSet::default() }
+        let trusted = self.lanes.iter().filter(|lane| is_allowed && lane.is_trusted);
+        let highest = |lane: &Lane| {
+            let least_age = lead.map_or(Duration::ZERO, |lead| lane.delay.saturating_sub(lead));
+            let ripe = lane.uncertified.iter().take_while(|it| env.reached(it.at + least_age));
+            ripe.last().map(|it| it.tip)
+        };
+        trusted.filter_map(highest).collect()
     }
 }
 
@@ -135,9 +166,30 @@ mod tests {
 
     use super::*;
 
-    fn waiting(lane: u16, length: u32) -> Uncertified {
-        let lowest = Header::opening(ValidatorId(lane), Generation(1)).tip();
-        Uncertified { lowest, bytes: (length, length.into()) }
+    fn waiting(lane: u16, length: u32) -> (Tip, u32) {
+        (Header::opening(ValidatorId(lane), Generation(1)).tip(), length)
+    }
+
+    fn early(policy: &mut EarlyTips, env: &mut Env, uncertified: &[(Tip, u32)]) -> Vec<Tip> {
+        policy.on_uncertified(env, uncertified, 3 * PROMPT);
+        policy.tips(env, None)
+    }
+
+    #[test]
+    fn with_a_lead_a_batch_is_early_only_that_long_before_its_certificate_is_expected() {
+        let env =
+            &mut Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
+        let (mut policy, step) = (EarlyTips::new(env), PROMPT / 5);
+        early(&mut policy, env, &[waiting(1, 0)]);
+        env.now += 4 * step;
+        early(&mut policy, env, &[]);
+        let counts = [(); 4].map(|()| {
+            assert_eq!(early(&mut policy, env, &[waiting(1, 0)]).len(), 1);
+            let count = policy.tips(env, Some(step)).len();
+            env.now += step;
+            count
+        });
+        assert_eq!(counts, [0, 0, 0, 1]);
     }
 
     #[test]
@@ -146,26 +198,26 @@ mod tests {
             Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
         let mut policy = EarlyTips::new(&env);
         let are_early = [0, 1000, 500_000, 1_000_000, 4_000_000].map(|length| {
-            let early = policy.lanes(&env, &[waiting(1, length)], 3 * PROMPT);
+            let tips = early(&mut policy, &mut env, &[waiting(1, length)]);
             env.now += PROMPT / 2;
-            policy.lanes(&env, &[], 3 * PROMPT);
-            !early.is_empty()
+            early(&mut policy, &mut env, &[]);
+            !tips.is_empty()
         });
         assert_eq!(are_early, [false, true, false, true, false]);
     }
 
     #[test]
     fn a_prompt_lane_that_is_suddenly_late_pauses_all_lanes() {
-        for (delay, early) in [(PROMPT * 14 / 10, 1), (PROMPT * 16 / 10, 0)] {
+        for (delay, count) in [(PROMPT * 14 / 10, 1), (PROMPT * 16 / 10, 0)] {
             let (thresholds, rules) = (Thresholds::of(4), Rules::for_size(4));
             let mut env = Env::new(ValidatorId(0), thresholds, rules, Duration::ZERO, 0);
             let mut policy = EarlyTips::new(&env);
             let tips = [1, 2].map(|lane| waiting(lane, 0));
             for uncertified in [&tips[..], &[], &tips[..1]] {
-                policy.lanes(&env, uncertified, 3 * PROMPT);
+                early(&mut policy, &mut env, uncertified);
             }
             env.now += delay;
-            assert_eq!(policy.lanes(&env, &tips[1..], 3 * PROMPT).len(), early);
+            assert_eq!(early(&mut policy, &mut env, &tips[1..]).len(), count);
         }
     }
 

@@ -14,13 +14,13 @@ use super::batch_limit::BatchLimit;
 use super::batch_timer::{BatchTimer, shortest_interval};
 use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
-use super::early_tips::{EarlyTips, Uncertified};
+use super::early_tips::EarlyTips;
 use super::hidden_decisions::HiddenDecisions;
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::outage::Outage;
-use super::parameters::ordering::views::VOTE_DELAY;
+use super::parameters::ordering::views::{LEAD, VOTE_DELAY};
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
 use super::tuning::{Tuning, duration};
@@ -106,7 +106,7 @@ impl Policy {
         self.batch_timer.on_block(env, block, has_only_ticks == Some(true));
         self.offers.peers.on_block(env, block);
         self.acks.on_block(env, block);
-        self.catch_up.on_block(block.block.number);
+        self.catch_up.on_block(env, &self.links, block.block.number);
         self.unordered.on_block(block);
         if let Some(decision) = Decision::of(block) {
             self.leader_election.on_block(env, decision.proof.certificate);
@@ -305,10 +305,17 @@ impl Policy {
         self.view_timer.may_start(env, view)
     }
 
-    /// The lanes that a leader may propose beyond their certificates. `uncertified` goes by rising
-    /// lane.
-    pub fn early_lanes(&mut self, env: &Env, uncertified: &[Uncertified]) -> ValidatorSet {
-        self.early_tips.lanes(env, uncertified, self.view_timer.timeout(env, &self.links))
+    /// Takes the batches that have this validator's vote and no certificate, with their lengths, by
+    /// rising lane and height.
+    pub fn on_uncertified(&mut self, env: &Env, batches: &[(Tip, u32)]) {
+        self.early_tips.on_uncertified(env, batches, self.view_timer.timeout(env, &self.links));
+    }
+
+    /// Those of them that a first leader may propose now, at most one in each lane.
+    pub fn early_tips(&self, env: &mut Env) -> Vec<Tip> {
+        let needs_certificates = !self.offers.peers.has_quorum_with_room(env);
+        self.early_tips
+            .tips(env, needs_certificates.then(|| self.links.quorum_round_trip().mul_f64(LEAD)))
     }
 
     /// Whether the first leader of an instance need not verify the certificates of batches that it
@@ -335,7 +342,7 @@ impl Policy {
         self.early_tips.withdraws(env, since.max(self.outage.held_at), timeout)
     }
 
-    /// The leader to name in a proposal that is being made in `view`.
+    /// A fresh cut is being proposed in `view`. Returns the leader for it to name.
     pub fn nominate(&mut self, env: &Env, view: View, incumbents: &ValidatorSet) -> ValidatorId {
         self.view_timer.on_proposed(env, &self.links, view);
         self.leader_election.nominate(env, &self.links, incumbents)
@@ -492,7 +499,7 @@ impl Policy {
 
     /// The same for only the proofs of those decisions.
     pub fn sources_of_proofs(&mut self, env: &mut Env, lag: &Lag) -> Vec<ValidatorId> {
-        self.catch_up.sources_of_proofs(env, lag)
+        self.catch_up.sources_of_proofs(env, &self.links, lag)
     }
 
     /// While a peer is ahead: the block to fast-forward to now, if any, and whom to ask for it.

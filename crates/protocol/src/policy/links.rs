@@ -124,6 +124,11 @@ impl Links {
         }
     }
 
+    /// Whether the own link has lately been too thin to lead with.
+    pub fn is_thin(&self) -> bool {
+        self.leader_send_time > THIN
+    }
+
     /// Whether `peer` says that its uplink is much thinner than this validator's. By that word it
     /// can only lose its own turn.
     pub fn is_too_thin_to_lead(&self, peer: ValidatorId) -> bool {

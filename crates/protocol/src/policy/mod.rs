@@ -56,7 +56,6 @@ mod uplink;
 mod view_timer;
 
 pub(crate) use catch_up::Lag;
-pub(crate) use early_tips::Uncertified;
 pub(crate) use interface::{Policy, Turn};
 pub(crate) use offers::Votes;
 pub use tuning::Tuning;

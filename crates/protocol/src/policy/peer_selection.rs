@@ -110,6 +110,12 @@ impl PeerSelection {
         self.peers[peer.index()].downlink.map_or(1.0, |it| it * CHUNKS_SHARE / self.chunk_rate)
     }
 
+    /// Whether q validators have room for every chunk of the log, and so are offered them all.
+    pub fn has_quorum_with_room(&self, env: &Env) -> bool {
+        let roomy = env.thresholds.validators().filter(|id| self.room(*id) >= 1.0);
+        roomy.count() >= env.thresholds.q
+    }
+
     /// The peers, best first.
     fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
         let passed = env.now - std::mem::replace(&mut self.planned_at, env.now);

@@ -119,6 +119,24 @@ fn a_leader_that_lacks_a_certificate_is_sent_it_and_keeps_its_place() {
 }
 
 #[test]
+fn a_needed_voter_that_hears_nothing_of_an_early_tip_is_helped_before_anything_is_resent() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for_blocks(2, 10).run_until_quiet();
+    let newest = cluster.stores(2).store().blocks().newest().unwrap().unwrap();
+    let leader = Decision::of(&newest).unwrap().cut.leader.0;
+    let [owner, voter, mute] = [1, 2, 3].map(|it| (leader + it) % 4);
+    cluster.run_for_blocks(owner, 3);
+
+    cluster.lose(move |it| it.from.0 == owner && it.to.0 == voter && it.lane().is_some());
+    cluster.lose(move |it| it.from.0 == mute && it.agreement().is_some());
+    for _ in 0..5 {
+        let payment = cluster.submit_any(owner, 100);
+        assert!(wait_for(&mut cluster, payment, owner) < SECOND);
+    }
+    assert_eq!(cluster.highest_view(), View(0));
+}
+
+#[test]
 fn leaders_that_censor_a_lane_and_name_each_other_are_passed_over() {
     let mut cluster = Cluster::of(Shape::of(7).with_liar(0).with_liar(1));
     let censor = || [Lie::Censor { victims: vec![ValidatorId(6)] }];

@@ -188,6 +188,8 @@ pub mod views {
     pub const LONGEST_BAN: Duration = ms(640_000);
     /// A certificate or a quorum of votes that takes longer than this is never prompt.
     pub const PROMPT: Duration = ms(500);
+    /// While a quorum needs certificates, a batch is proposed so many quorum round trips before its own is expected.
+    pub const LEAD: f64 = 1.75;
     /// In bytes a second: any lane is taken to have its batches certified at this rate, which needs 5 Mbps.
     pub const LEAST_RATE: f64 = 200_000.0;
     /// What each validator adds to the time of a view change, whose leader must check all certificates.
