@@ -45,6 +45,9 @@ The leader needs no feedback to know when to do this. It counts the peers that h
 
 A dictated cut also no longer counts for the pace of proposals. After a view change, that had held the first fresh cut back by 120 ms.
 
+The new timing made the story `liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again` fail, by a flaw that was there before. A deposed liar was named for one more instance, and the complaint of that reached 2W ahead. It ended seven views of two honest leaders, banned one of them, and so brought the rotation to the next liar.
+That complaint now reaches only W beyond the liar's last instance. We had first blamed the choice of successor, and then the pace of proposals, and both guesses were wrong.
+
 ## A validator that is left behind
 
 A validator that lacked a decision asked f + 1 peers for its proof five times a second, and twice as many peers for 16 whole decisions at each timeout. At 128 validators the proofs take 1.8 Mbps, and one answer with decisions has 190 KB. So on 10 Mbps each late answer made the next ones later.

@@ -64,17 +64,17 @@ impl Unfit<'_> {
         if let Some(last) = over.filter(|it| it.is_dictated && it.view == View(1)).last() {
             complaints.make(env, 0, last.instance.plus(env.window()));
         }
-        // A liar at work can lock cuts that name it beyond the complaint. It may lock W more before this one is upheld.
+        // A liar at work can lock cuts that name it beyond the complaint, and each of those may name
+        // it once more before this one is upheld. A longer reach would end honest leaders' views.
+        let upheld = complaints.upheld(env).0[0];
         let clings = |it: &&OpenView| {
             let Self { election, hidden, .. } = self;
             let leader = it.leaders[0];
             let was_late = election.was_just_late(env, leader) && election.is_banned(env, leader);
-            (was_late || hidden.suspects(env, leader))
-                && !self.leads(it, 0)
-                && !complaints.covers(env, 0, it.instance)
+            (was_late || hidden.suspects(env, leader)) && !self.leads(it, 0) && it.instance > upheld
         };
-        if let Some(first) = views.iter().find(clings) {
-            complaints.make(env, 0, first.instance.plus(2 * env.window() - 1));
+        if let Some(last) = views.iter().rfind(clings) {
+            complaints.make(env, 0, last.instance.plus(env.window()));
         }
     }
 }
