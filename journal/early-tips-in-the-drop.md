@@ -45,9 +45,6 @@ The leader needs no feedback to know when to do this. It counts the peers that h
 
 A dictated cut also no longer counts for the pace of proposals. After a view change, that had held the first fresh cut back by 120 ms.
 
-The new timing made the story `liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again` fail, by a flaw that was there before. A deposed liar was named for one more instance, and the complaint of that reached 2W ahead. It ended seven views of two honest leaders, banned one of them, and so brought the rotation to the next liar.
-That complaint now reaches only W beyond the liar's last instance. We had first blamed the choice of successor, and then the pace of proposals, and both guesses were wrong.
-
 ## A validator that is left behind
 
 A validator that lacked a decision asked f + 1 peers for its proof five times a second, and twice as many peers for 16 whole decisions at each timeout. At 128 validators the proofs take 1.8 Mbps, and one answer with decisions has 190 KB. So on 10 Mbps each late answer made the next ones later.
@@ -55,6 +52,21 @@ A validator that lacked a decision asked f + 1 peers for its proof five times a 
 That haste exists so that liars cannot keep a needed voter behind. But a validator that is over W blocks behind is not needed: the others have gone on without it. If its link is thin, it now asks for no proofs, and has one request for decisions open. It also asks again as soon as that is answered, where it used to wait.
 
 The first version did so on any link, and the story `validators_that_a_leader_leaves_out_keep_up_with_its_blocks` rightly failed, with a wait of 3.5 s. A leader's victims are needed by nobody, but their own clients wait for them, and half of the peers that they may ask are liars.
+
+## A liar that kept one instance in four
+
+The new timing made the story `liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again` fail. We blamed the choice of successor, and then the pace of proposals, and both guesses were wrong. The old code failed it too, for three of four other seeds, so the story had passed by luck.
+
+- After a failed view, the W open instances can go to two leaders, and each then names itself. A liar that hides its decisions was suspected only after 2W + 1 proposals with no commit certificate at all. With one or three instances in four, it showed an old certificate often enough, and stayed for 20 s. Now only a certificate that comes in time counts.
+- The complaint of a deposed leader that is named once more reached 2W ahead. It ended seven views of two honest leaders, and banned one of them. It now reaches W beyond that leader's last instance.
+
+| the last block that a liar led, in runs of 40 s | four seeds without relays | four with |
+| --- | --- | --- |
+| before | 21, 136, 140, 223 | 25, 25, 25, 25 |
+| with the changes above, and the shorter complaint | 145, 162, 162, 166 | 71, 209, 212, 222 |
+| **and with certificates that must come in time** | 26, 26, 26, 26 | 26, 26, 26, 26 |
+
+Without relays, a certificate's median wait fell from 480 to 840 ms to 480 to 640.
 
 ## Not built
 

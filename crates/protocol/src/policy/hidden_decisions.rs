@@ -1,9 +1,11 @@
 //! Noticing a leader that keeps its commit certificates to itself (rule V2).
 //!
 //! Relays make up for such a leader only while every honest validator votes, and then the order stalls for
-//! a whole timeout. It is cheaper to replace it while blocks still come. A leader cannot propose more than
-//! W instances beyond its last decision, so no clock is needed to tell, and a slow link raises no alarm.
+//! a whole timeout. It is cheaper to replace it while blocks still come. A leader cannot propose instance
+//! i + W before i is decided, and its messages keep their order. So no clock is needed to tell, a slow link raises no
+//! alarm, and a certificate that is shown late excuses nothing.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use tidelog_core::{BlockNumber, ValidatorId};
@@ -17,7 +19,9 @@ pub(super) struct HiddenDecisions(Vec<Leader>);
 struct Leader {
     /// Its newest proposal in a first view.
     proposed: BlockNumber,
-    /// How many of those have come since its last commit certificate.
+    /// Those within W of the newest whose commit certificates it has not sent.
+    open: VecDeque<BlockNumber>,
+    /// For how many earlier ones in a row it has sent none in time. A failed view explains W.
     unproven: u64,
     suspect_until: Duration,
 }
@@ -29,15 +33,25 @@ impl HiddenDecisions {
 
     pub fn on_proposal(&mut self, env: &Env, from: ValidatorId, instance: BlockNumber) {
         let leader = &mut self.0[from.index()];
-        leader.unproven += u64::from(leader.proposed < instance);
-        leader.proposed = leader.proposed.max(instance);
-        if leader.unproven > 2 * env.window() {
+        if instance <= leader.proposed {
+            return;
+        }
+        while leader.open.pop_front_if(|it| it.plus(env.window()) <= instance).is_some() {
+            leader.unproven += 1;
+        }
+        leader.proposed = instance;
+        leader.open.push_back(instance);
+        if leader.unproven > env.window() {
             (leader.unproven, leader.suspect_until) = (0, env.now + MEMORY);
         }
     }
 
-    pub fn on_commit_certificate(&mut self, from: ValidatorId) {
-        self.0[from.index()].unproven = 0;
+    pub fn on_commit_certificate(&mut self, from: ValidatorId, instance: BlockNumber) {
+        let leader = &mut self.0[from.index()];
+        if let Some(place) = leader.open.iter().position(|it| *it == instance) {
+            leader.open.remove(place);
+            leader.unproven = 0;
+        }
     }
 
     pub fn suspects(&self, env: &Env, leader: ValidatorId) -> bool {

@@ -459,7 +459,9 @@ impl Policy {
                     self.hidden_decisions.on_proposal(env, from, message.instance);
                 }
             }
-            ViewMessage::CommitCertificate(_) => self.hidden_decisions.on_commit_certificate(from),
+            ViewMessage::CommitCertificate(_) => {
+                self.hidden_decisions.on_commit_certificate(from, message.instance)
+            }
             _ => {}
         }
     }
