@@ -209,8 +209,11 @@ pub struct Stretch {
     pub order: u64,
     /// A bit for each slot whose batch is marked invalid.
     pub invalid: u64,
-    /// All its transactions.
+    /// All its transactions, but for those of stale batches.
     pub content: Sum,
+    /// Those have no receipts. A gateway that hedges leaves some in most stretches.
+    #[serde(default)]
+    pub stale: Sum,
     /// Those at the positions that this machine's receipts name. An audit knows all the receipts,
     /// and a follower only those that had come.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -231,8 +234,9 @@ impl Stretch {
         self.slots += 1;
         self.order = xxh3_64_with_seed(&header.0, self.order ^ u64::from(kind.number()));
         self.invalid |= u64::from(!valid) << (slot.0 % STRETCH_SLOTS);
+        let sum = if kind == SlotKind::Stale { &mut self.stale } else { &mut self.content };
         for (index, transaction) in (0..).zip(batch) {
-            self.content += Sum::as_submitted(Position { slot, index }, kind, time, transaction);
+            *sum += Sum::as_submitted(Position { slot, index }, kind, time, transaction);
         }
     }
 }

@@ -173,7 +173,7 @@ fn compare_readings(run: &Run) -> (Finding, Finding) {
                 prefix.breach(format!("{} have different batches", place()));
             } else if stretch.invalid != theirs.invalid {
                 same_bytes.breach(format!("{} mark different batches invalid", place()));
-            } else if stretch.content != theirs.content {
+            } else if (stretch.content, stretch.stale) != (theirs.content, theirs.stale) {
                 same_bytes.breach(format!("{} have different bytes for a batch", place()));
             }
             if other.node != reading.node {
@@ -192,7 +192,7 @@ fn compare_readings(run: &Run) -> (Finding, Finding) {
         count(length),
         nodes.len()
     );
-    let transactions = total(|stretch| stretch.content.count);
+    let transactions = total(|stretch| stretch.content.count + stretch.stale.count);
     let invalid = total(|stretch| stretch.invalid.count_ones().into());
     same_bytes.covered = format!(
         "{} transactions and {} invalid batches compared",

@@ -22,6 +22,7 @@ const SLOTS: u64 = SECONDS * SLOTS_A_SECOND;
 #[derive(Clone)]
 pub struct Batch {
     pub header: Digest,
+    pub kind: SlotKind,
     pub valid: bool,
     pub transactions: Vec<String>,
 }
@@ -34,6 +35,7 @@ pub struct MadeUp {
 pub fn true_log() -> Vec<Batch> {
     let batch = |slot: u64| Batch {
         header: Digest::of(&slot.to_be_bytes()),
+        kind: SlotKind::Plain,
         valid: true,
         transactions: (0..2).map(|machine| format!("payment {slot} from {machine}")).collect(),
     };
@@ -103,14 +105,7 @@ fn reading(node: Node, purpose: Purpose, log: &[Batch]) -> Reading {
     for (slot, batch) in (0..).map(Slot).zip(log) {
         let stretch = reading.stretches.entry(slot.0 / STRETCH_SLOTS).or_default();
         let transactions = Vec::from_iter(batch.transactions.iter().cloned().map(Into::into));
-        stretch.add(
-            slot,
-            &batch.header,
-            SlotKind::Plain,
-            SlotTime::Unknown,
-            batch.valid,
-            &transactions,
-        );
+        stretch.add(slot, &batch.header, batch.kind, SlotTime::Unknown, batch.valid, &transactions);
         if purpose == Purpose::Audit && slot.0 < SLOTS {
             let there = stretch.at_receipts.get_or_insert_default();
             if let Some(transaction) = batch.transactions.get(index as usize) {

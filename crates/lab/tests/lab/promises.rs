@@ -1,7 +1,7 @@
 //! The checker has teeth: for each promise, doctored records that it rejects for that reason.
 
 use serde_json::json;
-use tidelog_core::{Digest, Slot};
+use tidelog_core::{Digest, Slot, SlotKind};
 use tidelog_lab::record::{Purpose, Status, Sum};
 use tidelog_lab::verdict::Run;
 
@@ -19,7 +19,7 @@ fn everyone_serves(log: &[Batch]) -> MadeUp {
 fn log_ending_with(valid: bool, transactions: &[&str]) -> Vec<Batch> {
     let transactions = transactions.iter().map(ToString::to_string).collect();
     let mut log = true_log();
-    log.push(Batch { header: Digest::of(b"last"), valid, transactions });
+    log.push(Batch { header: Digest::of(b"last"), kind: SlotKind::Plain, valid, transactions });
     log
 }
 
@@ -61,6 +61,26 @@ fn a_repeat_is_allowed_and_hides_no_changed_transaction() {
 
     log[71].transactions[1] = "payment 71 from a thief".into();
     assert_eq!(everyone_serves(&log).broken(), ["saved_stays"]);
+}
+
+#[test]
+fn a_stale_copy_hides_no_receipt_and_must_be_the_same_bytes_everywhere() {
+    let stale = |text: &str| {
+        let mut log = log_ending_with(true, &[text]);
+        log.last_mut().unwrap().kind = SlotKind::Stale;
+        log
+    };
+    let mut run = everyone_serves(&stale("a copy"));
+    for machine in 0..2 {
+        let stretches = run.seen_at(machine).readings.iter_mut().flat_map(|it| &mut it.stretches);
+        stretches.for_each(|(_, it)| it.at_receipts = None);
+    }
+    let covered = run.verdict().findings.saved_stays.covered;
+    assert!(covered.contains("100% found in the log"), "{covered}");
+
+    let mut run = everyone_serves(&stale("a copy"));
+    run.serves(3, &stale("another copy"));
+    assert_eq!(run.broken(), ["same_bytes"]);
 }
 
 #[test]
