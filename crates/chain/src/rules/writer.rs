@@ -332,7 +332,7 @@ impl Writer {
             && !self.is_outdated()
             && self.takeover.is_none()
             && self.unanswered.len() < WINDOW
-            // Keys gather while a slow device signs, so it makes batches larger and no fewer are paid.
+            // Keys gather while a slow device signs, and no queue of signatures does.
             && self.unanswered.back().is_none_or(|it| !is_blank(&it.signed))
     }
 

@@ -120,16 +120,27 @@ async fn a_payer_and_a_payee_that_nobody_lists_use_validators_mirrors_and_shards
     let first = payer.pay("first", "?to=payer-1", "10").await;
     cluster.kill(0);
     let second = payer.pay("second", "?to=payer-1", "20").await;
+    cluster.start(0);
     let paid = [(position(&first), "10".into()), (position(&second), "20".into())];
     assert_eq!(payee.log(0, "&topic=payer-1").await, paid);
 
-    let file = ViewKeyFile::read(&cluster.path(PAYEE[3])).unwrap();
-    for node in 1..7 {
-        let (mut stream, binding) = connect(&cluster, node).await;
-        let challenge = challenge(&mut stream).await;
-        let proof = ViewProof::new(&file.keys[0], challenge, &binding);
-        let sent = [&[1], proof.0.as_flattened()].concat();
-        assert_eq!(status_after(stream, &sent).await, "200", "node {node}");
+    // A mirror can stand in for its shards, so each node is asked by itself.
+    cluster.ok(&["view-key", "new", "payer-1", "--dir", ".tidelog/payer-1"]);
+    for wanted in [["200", "401"], ["401", "200"]] {
+        let keys = ViewKeyFile::read(&cluster.path(PAYEE[3])).unwrap().keys;
+        for node in 1..7 {
+            let status = async |key| {
+                let (mut stream, binding) = connect(&cluster, node).await;
+                let proof = ViewProof::new(key, challenge(&mut stream).await, &binding);
+                status_after(stream, &[&[1], proof.0.as_flattened()].concat()).await
+            };
+            let follows =
+                async { while [status(&keys[0]).await, status(&keys[1]).await] != wanted {} };
+            tokio::time::timeout(TIMEOUT, follows).await.unwrap();
+        }
+        if wanted[0] == "200" {
+            cluster.change_charter(&["--party=payer-1.party"]);
+        }
     }
 }
 
