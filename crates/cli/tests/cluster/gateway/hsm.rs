@@ -135,6 +135,7 @@ async fn a_batch_that_was_stored_before_the_hsm_had_signed_it_counts_once_after_
         let (_gateway, app) = start(&cluster, after);
         assert_eq!(insist(app.get("/readyz")).await.0, 200);
         app.until_metric("pending", 0).await;
+        until_caught_up(&cluster, 0).await;
         assert_eq!(counted(&cluster, 0).await.contains_key(key), was_taken);
         let paid = app.pay(key, "", "10").await;
         assert_eq!(counted(&cluster, 0).await[key], Some(position(&paid)));
