@@ -1,5 +1,6 @@
 //! The messages of `Carry` and `GetChain`, and the table of accounts, to and from the types of `tidelog-core`.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tidelog_core::{self as core, CarryEvent, Slot};
@@ -71,15 +72,22 @@ impl Dropped {
     }
 }
 
+fn micros(time: Duration) -> u32 {
+    time.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
 impl From<CarryEvent> for CarryResponse {
     fn from(event: CarryEvent) -> Self {
         let event = match event {
             CarryEvent::Advice(advice) => Event::Advice(Advice {
-                interval_us: advice.interval.as_micros().try_into().unwrap_or(u32::MAX),
+                interval_us: micros(advice.interval),
                 bytes: advice.bytes,
                 count: advice.count,
                 largest_bytes: advice.largest_bytes,
                 gives_notice: advice.gives_notice,
+                bytes_per_s: advice.speed.map_or(0, |it| it.bytes_per_s.get()),
+                pace_us: advice.speed.map_or(0, |it| micros(it.pace)),
+                delay_us: advice.speed.map_or(0, |it| micros(it.delay)),
             }),
             CarryEvent::Received(bytes) => Event::Received(bytes),
             CarryEvent::Dispersed(batch) => Event::Dispersed(bytes(&batch)),
@@ -107,6 +115,11 @@ impl CarryResponse {
                 count: advice.count,
                 largest_bytes: advice.largest_bytes,
                 gives_notice: advice.gives_notice,
+                speed: NonZeroU32::new(advice.bytes_per_s).map(|bytes_per_s| core::LaneSpeed {
+                    bytes_per_s,
+                    pace: Duration::from_micros(advice.pace_us.into()),
+                    delay: Duration::from_micros(advice.delay_us.into()),
+                }),
             }),
             Event::Received(bytes) => CarryEvent::Received(bytes),
             Event::Dispersed(batch) => CarryEvent::Dispersed(digest(&batch)?),

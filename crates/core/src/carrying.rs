@@ -1,6 +1,7 @@
 //! What a validator tells a client whose signed batches it carries (rule X6). Only an order proof is
 //! evidence. All else is the validator's word.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use crate::{Digest, OrderProof};
@@ -40,6 +41,19 @@ pub struct Advice {
     pub largest_bytes: u32,
     /// Whether a handover will soon end or pause the lane (rule H14).
     pub gives_notice: bool,
+    /// What the stream can expect of the lane, if the validator says.
+    pub speed: Option<LaneSpeed>,
+}
+
+/// How quickly a lane would carry one client's batches, beside those of its other clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneSpeed {
+    /// The bytes of batches that its links and its quota take in a second.
+    pub bytes_per_s: NonZeroU32,
+    /// The time between two batches that its quota allows in the long run.
+    pub pace: Duration,
+    /// How long even an empty batch takes from being sealed to its certificate.
+    pub delay: Duration,
 }
 
 /// Why a validator has dropped a signed batch. It may be a lie, so the batch can still be ordered.

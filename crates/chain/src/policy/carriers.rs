@@ -119,8 +119,10 @@ impl Carriers {
         let timer = self.flights.0.first().and_then(|it| self.hedging.timeout(it));
         // Keys that wait for a carrier may get another as the costs change.
         let next_batch = unsigned.map(|it| self.next_batch_at(&it));
+        let quotas = self.pool.streams().iter().filter(move |_| unsigned.is_some());
+        let quotas = quotas.map(|it| self.pool.standing(it).has_quota_at());
         let own = [timer, next_batch, self.awaits_proofs_until()];
-        own.into_iter().flatten().chain(given_up).chain(self.pool.timeouts())
+        own.into_iter().flatten().chain(given_up).chain(quotas).chain(self.pool.timeouts())
     }
 }
 
@@ -176,12 +178,9 @@ impl Carriers {
         self.note_received(now, call, before.end);
         let (bytes, standing) =
             (self.flights.0[place].bytes(), self.pool.standing_mut(before.validator));
-        if (before.stage, stage) == (Stage::Received, Stage::Dispersed) {
-            standing.note_service(now, now - before.waits_since);
-        }
         // A validator that has found the batch in the log has not dispersed it.
         if before.stage == Stage::Dispersed {
-            standing.warm_bytes = standing.warm_bytes.max(bytes);
+            standing.certified_bytes = standing.certified_bytes.max(bytes);
             self.hedging.certificate.note(now - before.sent_at);
         }
         let has_caught_up = before.overtaken.is_some_and(|(by, _)| by <= stage);
@@ -388,7 +387,6 @@ impl Carriers {
             usual_certificate: self.hedging.certificate.get(),
             usual_save: self.hedging.save.get(),
             unevenness: self.hedging.unevenness(),
-            usual_service: self.pool.usual_service(now),
             room: self.room.unwrap_or(NO_ROOM),
         }
     }
@@ -400,13 +398,17 @@ impl Carriers {
         };
         let (validator, slow_start) = (stream.validator, stream.slow_start(flight.bytes()));
         let (end, upload_due) = stream.send(now, network, &flight.batch);
-        let warm_bytes = self.pool.standing_mut(validator).warm_bytes;
+        let standing = self.pool.standing_mut(validator);
+        standing.note_sent(now);
+        let warm_bytes = standing.warm_bytes(network.len());
+        self.pool.batch_bytes = flight.bytes();
         self.hedges += u64::from(flight.sent_at.is_some() && flight.bytes() > 0);
         flight.sent_at.get_or_insert(now);
         flight.sendings.push(Sending {
             call,
             validator,
             end,
+            bytes: flight.bytes(),
             sent_at: now,
             grace: slow_start.min(LONGEST_SLOW_START)
                 + self.hedging.grace(warm_bytes, flight.bytes()),
@@ -530,19 +532,27 @@ impl Carriers {
         {
             return None;
         }
-        // Only another lane can show that a carrier is slow, if it has all the batches.
-        let is_slow = self.hedging.save.get() > GOOD_SAVE && self.room.is_some();
-        let suspect = self.carrier.filter(|(_, since)| is_slow && *since + COMPARE_EVERY <= now);
-        let choice = self.choice(now, network);
-        let other =
-            suspect.and_then(|(it, _)| choice.for_keys(unsigned, |other| other.validator != it));
-        let stream =
-            other.filter(|it| !it.is_far()).or_else(|| choice.for_keys(unsigned, |_| true))?;
+        let (choice, suspect) = (self.choice(now, network), self.suspect(now));
+        let other = suspect.and_then(|it| choice.for_keys(unsigned, |other| other.validator != it));
+        let other = other.filter(|it| !it.is_far());
+        let stream = other.or_else(|| choice.for_keys(unsigned, |_| true))?;
+        let compared = suspect.filter(|_| other.is_some());
         let bytes = choice.most_bytes(stream).min(self.broken_uploads.most_bytes(now));
         let (_, count) = advised_size(stream);
         (self.chosen, self.signed_at) = (Some(stream.id), Some(now));
         self.hedging.earn(1);
+        compared.into_iter().for_each(|it| self.pool.standing_mut(it).comparisons += 1);
         Some((bytes, count))
+    }
+
+    /// The carrier that has had all batches for a while, if saves are slow. Only another lane can show
+    /// whether that is its fault.
+    fn suspect(&self, now: Duration) -> Option<ValidatorId> {
+        let is_slow = self.hedging.save.get() > GOOD_SAVE && self.room.is_some();
+        let (validator, since) = self.carrier.filter(|_| is_slow)?;
+        let comparisons = self.pool.standing(self.pool.to(validator)?).comparisons;
+        let pause = COMPARE_EVERY * 4u32.pow(comparisons.min(2));
+        (since + pause <= now).then_some(validator)
     }
 
     fn next_batch_at(&self, unsigned: &Unsigned) -> Duration {

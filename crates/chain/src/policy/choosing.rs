@@ -1,8 +1,12 @@
 //! Which carrier gets the next batch (rule X22).
 //!
-//! Each has a **cost**, which is about how much longer the batch would take there than at an idle
-//! home. Home costs least until it is busy or late. So a small firm uses one lane, and a large one
-//! as many as its load needs, without an estimate of any rate.
+//! Each has a **cost**, which is about how much later the batch would count there than at an idle
+//! home with a perfect link. It is predicted from what carriers [say](super::speeds) of their lanes, and
+//! from the account's own batches in them. Measured times only ever raise it, when they are clearly
+//! late, so the noise of a busy machine moves nobody.
+//!
+//! A batch counts only after all earlier ones of its account, and so waits for the worst lane in use.
+//! A small firm therefore keeps to one lane, and a large one takes a further lane only for a queue.
 
 use std::time::Duration;
 
@@ -35,7 +39,6 @@ pub struct Choice<'a> {
     pub usual_certificate: Duration,
     pub usual_save: Duration,
     pub unevenness: Duration,
-    pub usual_service: Duration,
     /// What the account may have parked.
     pub room: Room,
 }
@@ -84,7 +87,7 @@ impl<'a> Choice<'a> {
 
     /// The most bytes that a new batch for `stream` should have.
     pub fn most_bytes(&self, stream: &Stream) -> usize {
-        let warm = self.pool.standing(stream).warm_bytes * LANE_GROWTH;
+        let warm = self.pool.standing(stream).warm_bytes(self.network.len()) * LANE_GROWTH;
         let most = advised_size(stream).0.min(stream.window.batch_bytes());
         if stream.is_far() { most.min(warm) } else { most }
     }
@@ -94,7 +97,7 @@ impl<'a> Choice<'a> {
         !flight.is_at(stream.validator) && !flight.refusers.contains(&stream.validator)
     }
 
-    fn usable(&self) -> impl Iterator<Item = &'a Stream> {
+    fn usable(&self) -> impl Iterator<Item = &'a Stream> + Clone {
         self.pool.streams().iter().filter(|it| {
             self.pool.is_alive(self.now, it) && !self.network.is_resting(self.now, it.validator)
         })
@@ -112,7 +115,10 @@ impl<'a> Choice<'a> {
             let is_free = self.has_room(stream);
             let may_follow = self.may_follow(place, size(stream), stream);
             let waits = FULL * u32::from(!is_free) + OUT_OF_LINE * u32::from(!may_follow);
-            (cost(stream) + waits, is_free && may_follow, stream)
+            // A batch that is signed already may as well wait in the lane.
+            let has_quota = place < self.flights.0.len()
+                || self.pool.standing(stream).has_quota_at() <= self.now;
+            (cost(stream) + waits, is_free && may_follow && has_quota, stream)
         });
         let (_, is_ready, stream) = offers.min_by_key(|(cost, ..)| *cost)?;
         (is_ready && (place == 0 || !self.is_own_link_full(stream))).then_some(stream)
@@ -146,32 +152,49 @@ impl<'a> Choice<'a> {
     }
 
     fn cost(&self, stream: &Stream, bytes: usize, is_hedge: bool) -> Duration {
-        let (now, standing, sendings) =
-            (self.now, self.pool.standing(stream), self.flights.on(stream.id));
-        let (distance, untried) = match stream.validator == self.network.home() {
-            true => (Duration::ZERO, Duration::ZERO),
-            false => (AWAY + stream.window.round_trip(), UNTRIED_SERVICE.max(self.usual_service)),
+        let further = FURTHER_LANE * u32::from(!self.flights.uses(stream.id));
+        let away = match stream.validator == self.network.home() {
+            true => Duration::ZERO,
+            false => AWAY + stream.window.round_trip() + further,
         };
-        let distance = distance + stream.slow_start(bytes) / 2;
-        let queued = sendings.clone().filter(|it| it.stage == Stage::Received);
-        // One that claimed to need no time would get all the batches of a large firm.
-        let service = standing.service(now).unwrap_or(untried).max(self.usual_service);
-        let service = queued.map(|it| now - it.waits_since).fold(service, Duration::max);
-        // A batch waits for those that are not dispersed. The others show how full the lane's link is.
-        let halves = |it: &Sending| match it.stage {
-            Stage::Sent | Stage::Received => 2,
-            Stage::Dispersed => 1,
-            _ => u32::from(now < it.sent_at + self.usual_certificate),
-        };
-        let load = service + service * sendings.clone().map(halves).sum::<u32>() / 2;
-        let late_at = sendings.filter_map(|it| self.late_at(it)).chain(stream.late_at()).min();
-        let lateness = late_at.map_or(Duration::ZERO, |at| now.saturating_sub(at));
-        let notice = NOTICE * u32::from(stream.has_given_notice());
-        distance
-            + load
+        let lateness = self.lateness(stream).max(self.common_lateness(is_hedge));
+        away + self.finish(stream, bytes)
             + lateness * LATENESS_WEIGHT
-            + self.pool.penalty(now, stream, is_hedge)
-            + notice
+            + self.pool.penalty(self.now, stream, is_hedge)
+            + NOTICE * u32::from(stream.has_given_notice())
+    }
+
+    /// How soon the lane of `stream` would have dispersed so many `bytes`, by what its carrier says.
+    fn finish(&self, stream: &Stream, bytes: usize) -> Duration {
+        let (now, speeds, standing) = (self.now, self.pool.speeds, self.pool.standing(stream));
+        let speed = stream.advice.and_then(|it| it.speed);
+        // A carrier's word that it has dispersed a batch does not shorten this, or a liar would get all.
+        let free_at = self.flights.on(stream.id).fold(Duration::ZERO, |free_at, it| {
+            let dispersal = speeds.dispersal(speed, it.bytes);
+            // One that it still holds after its time will take as long again.
+            let overdue = now.saturating_sub(it.waits_since + dispersal);
+            let held_until = (now + overdue) * u32::from(it.stage == Stage::Received);
+            (free_at.max(it.sent_at) + dispersal).max(held_until)
+        });
+        let wait = free_at.max(standing.has_quota_at()).saturating_sub(now);
+        // Where the quota spaces the batches further apart, each key waits longer for its own.
+        let spacing = standing.pace().saturating_sub(stream.interval()) / 2;
+        let upload = stream.slow_start(bytes) / 2;
+        upload + wait + spacing + speeds.dispersal(speed, bytes) + speeds.lag(speed)
+    }
+
+    /// By how much the latest sending on `stream` is overdue or overtaken.
+    fn lateness(&self, stream: &Stream) -> Duration {
+        let sendings = self.flights.on(stream.id);
+        let late_at = sendings.filter_map(|it| self.late_at(it)).chain(stream.late_at()).min();
+        late_at.map_or(Duration::ZERO, |at| self.now.saturating_sub(at))
+    }
+
+    /// If all of several lanes are late, the log is, and a further lane would be too.
+    fn common_lateness(&self, is_hedge: bool) -> Duration {
+        let busy = self.usable().filter(|it| self.flights.uses(it.id));
+        let is_shown = !is_hedge && busy.clone().count() > 1;
+        busy.map(|it| self.lateness(it)).min().filter(|_| is_shown).unwrap_or_default()
     }
 
     /// From when `sending` is a reason to give the next batch to somebody else.

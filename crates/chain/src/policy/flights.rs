@@ -29,6 +29,7 @@ pub struct Sending {
     pub validator: ValidatorId,
     /// How many of the stream's bytes end with it.
     pub end: u64,
+    pub bytes: usize,
     pub sent_at: Duration,
     /// How much longer than usual it may take, since its connections have yet to gather speed.
     pub grace: Duration,

@@ -9,6 +9,8 @@ mod clock_reports;
 mod flights;
 mod hedging;
 mod idle_time;
+#[cfg(test)]
+mod model;
 mod network;
 mod parameters;
 mod patience;
@@ -17,6 +19,7 @@ mod polls;
 mod pool;
 mod questions;
 mod resigning;
+mod speeds;
 mod standing;
 mod stream;
 mod upload_window;

@@ -37,11 +37,13 @@ pub const LONGEST_ABSENCE: Duration = Duration::from_secs(16);
 
 /// What any carrier but home costs beside its distance, so that chance moves no small firm.
 pub const AWAY: Duration = Duration::from_millis(30);
-/// The time that an untried one is assumed to need for a dispersal, and the most that is believed.
-pub const UNTRIED_SERVICE: Duration = Duration::from_millis(50);
-pub const LONGEST_SERVICE: Duration = Duration::from_millis(500);
-/// The most that one carrier is assumed to need because the others do.
-pub const LONGEST_USUAL_SERVICE: Duration = Duration::from_millis(125);
+/// What a lane costs that has none of the account's batches. Each further lane is one more that can
+/// hold up all later batches.
+pub const FURTHER_LANE: Duration = Duration::from_millis(40);
+/// A lane is sent at once the batches that its pace allows in this time. Its quota allows twice that.
+pub const BURST: Duration = Duration::from_millis(500);
+/// For how long a carrier's word on its speed counts once its stream is closed.
+pub const SPEED_MEMORY: Duration = Duration::from_secs(30);
 /// What it costs to wait for a carrier that has no room, and for one that cannot take the batch
 /// until its predecessors have counted.
 pub const FULL: Duration = Duration::from_millis(150);
@@ -68,11 +70,12 @@ pub const MEMORY: Duration = Duration::from_secs(10);
 pub const LONGEST_MEMORY: Duration = Duration::from_secs(640);
 pub const PROBATION: Duration = Duration::from_secs(30);
 /// Once so many carriers have lately withheld batches, all that have not served of late cost this.
-/// For a hedge they always cost more.
+/// For a hedge, a carrier costs the time for which only others have served, up to the second figure.
 pub const WITHHOLDERS_FOR_CAUTION: usize = 3;
 pub const CAUTION: Duration = Duration::from_millis(500);
 pub const HEDGE_CAUTION: Duration = Duration::from_secs(1);
-/// While saves take longer than on a good day, a batch goes to another near carrier this often.
+/// While saves take longer than on a good day, a batch goes to another near carrier this often at
+/// first. Two comparisons that show nothing each make that four times as long.
 pub const GOOD_SAVE: Duration = Duration::from_millis(700);
 pub const COMPARE_EVERY: Duration = Duration::from_secs(3);
 
@@ -82,7 +85,7 @@ pub const OVERTAKEN_FOR: Duration = Duration::from_millis(300);
 pub const SOONEST_PARKED: Duration = Duration::from_millis(500);
 /// It may take that much longer for each time that it doubles what its lane has had, so often at most.
 pub const MOST_GRACE: u32 = 3;
-/// What a new connection sends in its first round trip, and what a lane disperses in that time.
+/// What a new connection sends in its first round trip, and the least that a lane disperses in that time.
 pub const FIRST_FLIGHT_BYTES: usize = 14_000;
 pub const FIRST_DISPERSAL_BYTES: usize = 50_000;
 /// A batch for a far lane is at most so many times the largest that it has had, since its slow start

@@ -1,5 +1,5 @@
 //! Which streams a writer keeps open (rule X22): those that it uses, its home's, a few to the nearest
-//! others, and two to validators that are too far away to fail with those.
+//! quick ones, and two to validators that are too far away to fail with those.
 //!
 //! It finds the near ones by opening streams to many, a few at a time, and timing the first advice.
 
@@ -11,6 +11,7 @@ use tidelog_core::{CarryEvent, ValidatorId};
 use super::network::Network;
 use super::parameters::*;
 use super::penalty::Penalty;
+use super::speeds::Speeds;
 use super::standing::Standing;
 use super::stream::Stream;
 use crate::calls::CallId;
@@ -27,6 +28,9 @@ pub struct Pool {
     withholders: BTreeMap<ValidatorId, Duration>,
     /// When the streams are next compared with those that it wants.
     review_at: Duration,
+    pub speeds: Speeds,
+    /// The length of the last batch, which the spares should suit.
+    pub batch_bytes: usize,
 }
 
 impl Pool {
@@ -54,24 +58,33 @@ impl Pool {
         self.standings.entry(validator).or_default()
     }
 
-    /// What is held against the carrier of `stream`. A hedge had better not go to a stranger.
+    /// What is held against the carrier of `stream`. A hedge had better go to one that has just served.
     pub fn penalty(&self, now: Duration, stream: &Stream, is_hedge: bool) -> Duration {
         let Standing { penalty, served_at, .. } = self.standing(stream);
-        let is_stranger = served_at.is_none_or(|at| at + MEMORY <= now);
-        let caution = if is_hedge { HEDGE_CAUTION } else { self.caution.get(now) };
-        penalty.get(now) + caution * u32::from(is_stranger)
+        // While a batch is held up, no later one counts in any lane.
+        let latest = self.streams.iter().filter_map(|it| self.standing(it).served_at).max();
+        let behind = served_at.zip(latest).map_or(Duration::MAX, |(own, latest)| latest - own);
+        let caution = match is_hedge {
+            true => behind.min(HEDGE_CAUTION),
+            false => {
+                self.caution.get(now) * u32::from(served_at.is_none_or(|at| at + MEMORY <= now))
+            }
+        };
+        penalty.get(now) + caution
     }
 
     /// Notes that `validator` has held a batch up for so long, though it has then gone on.
     pub fn note_late(&mut self, now: Duration, validator: ValidatorId, delay: Duration) {
-        self.standing_mut(validator).penalty.nudge(now, delay);
+        let standing = self.standing_mut(validator);
+        standing.penalty.nudge(now, delay);
+        standing.comparisons = 0;
     }
 
     /// Notes that `validator` has not carried a batch.
     pub fn note_failed(&mut self, now: Duration, validator: ValidatorId) {
         let standing = self.standing_mut(validator);
         standing.penalty.raise(now, FAILURE_PENALTY);
-        standing.served_at = None;
+        (standing.served_at, standing.comparisons) = (None, 0);
     }
 
     /// The same if it had the whole batch and kept answering, so that only a hedge has shown that.
@@ -91,16 +104,6 @@ impl Pool {
         standing.penalty.lower(sent_at);
         standing.is_suspect = false;
         standing.served_at = Some(now).filter(|_| standing.penalty.get(now) < CAUTION);
-    }
-
-    /// The median time that carriers have lately needed for a dispersal, if there are several.
-    pub fn usual_service(&self, now: Duration) -> Duration {
-        let times = self.streams.iter().filter_map(|it| self.standing(it).service(now));
-        let mut times = Vec::from_iter(times);
-        times.sort_unstable();
-        let median = if times.len() > 1 { times[(times.len() - 1) / 2] } else { Duration::ZERO };
-        // A longer one shows crowded lanes, and says nothing of the others.
-        median.min(LONGEST_USUAL_SERVICE)
     }
 
     /// The stream to `validator`, which is opened if there is none.
@@ -134,6 +137,7 @@ impl Pool {
                 self.review_at = Duration::ZERO;
             }
             standing.silence.answered(silence);
+            standing.speed = advice.speed.map(|it| (it, now));
         }
         stream.note_heard(now);
         Some(stream.validator)
@@ -186,6 +190,8 @@ impl Pool {
         if now < self.review_at && !self.streams.is_empty() {
             return;
         }
+        self.speeds = Speeds::among(self.streams.iter().filter_map(|it| it.advice?.speed));
+        self.share_upload_window();
         let is_used =
             |it: &Stream| is_busy(it.id) || it.used_at.is_some_and(|at| now < at + MEMORY);
         let spares = self.spares(now, network, is_used);
@@ -218,6 +224,15 @@ impl Pool {
         self.review_at = now + REVIEW_EVERY;
     }
 
+    /// Lets the unused streams begin with batches that the gateway's own link has been seen to take.
+    fn share_upload_window(&mut self) {
+        let used = self.streams.iter().filter(|it| !it.is_home && it.used_at.is_some());
+        if let Some(window) = used.map(|it| it.window).max_by_key(|it| it.batch_bytes()) {
+            let unused = self.streams.iter_mut().filter(|it| it.used_at.is_none());
+            unused.for_each(|it| it.window.begin_like(window));
+        }
+    }
+
     /// The validators to which it wants streams besides home and those that are in use.
     fn spares(
         &self,
@@ -230,9 +245,13 @@ impl Pool {
                 && !self.to(id).is_some_and(|it| is_used(it) || it.has_given_notice())
         };
         let present = self.standings.iter().filter(|(id, it)| is_free(**id) && !it.is_absent(now));
-        let mut known = Vec::from_iter(
-            present.filter_map(|(id, it)| Some((it.latency? + it.penalty.get(now), *id))),
-        );
+        let cost = |id: ValidatorId, it: &Standing| {
+            let speed = it.speed.filter(|(_, at)| now < *at + SPEED_MEMORY).map(|(it, _)| it);
+            let slowness = self.speeds.dispersal(speed, self.batch_bytes) + self.speeds.lag(speed);
+            let change = AWAY * u32::from(self.to(id).is_none());
+            Some(it.latency? + it.penalty.get(now) + slowness + change)
+        };
+        let mut known = Vec::from_iter(present.filter_map(|(id, it)| Some((cost(*id, it)?, *id))));
         known.sort_unstable();
         let mut spares = Vec::<(Duration, ValidatorId)>::new();
         for (cost, id) in known {

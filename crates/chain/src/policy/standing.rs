@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidelog_core::LaneSpeed;
+
 use super::parameters::*;
 use super::patience::Patience;
 use super::penalty::Penalty;
@@ -14,11 +16,15 @@ pub struct Standing {
     pub survey_at: Duration,
     /// How long it may be silent.
     pub silence: Patience,
-    /// The largest batch that its lane has had certified. A larger one meets TCP's slow start.
-    pub warm_bytes: usize,
-    /// Its last two times from *received* to *dispersed*, and when the last ended.
-    service: Option<([Duration; 2], Duration)>,
+    /// The largest batch that its lane has had certified.
+    pub certified_bytes: usize,
+    /// What it has last said of its lane, and when.
+    pub speed: Option<(LaneSpeed, Duration)>,
+    /// When its quota will have paid for the batches that it has been sent.
+    paid_at: Duration,
     pub penalty: Penalty,
+    /// How often another lane has been compared with it since it was last blamed.
+    pub comparisons: u32,
     /// Whether it has withheld a batch, and has ordered none since.
     pub is_suspect: bool,
     /// When a batch last counted in its lane.
@@ -33,9 +39,11 @@ impl Default for Standing {
             latency: None,
             survey_at: Duration::ZERO,
             silence: Patience::new(SILENCE),
-            warm_bytes: FIRST_DISPERSAL_BYTES,
-            service: None,
+            certified_bytes: 0,
+            speed: None,
+            paid_at: Duration::ZERO,
             penalty: Penalty::default(),
+            comparisons: 0,
             is_suspect: false,
             served_at: None,
             absence: Default::default(),
@@ -52,16 +60,24 @@ impl Standing {
         self.latency = Some(self.latency.map_or(latency, |it| it.min(latency)));
     }
 
-    pub fn note_service(&mut self, now: Duration, time: Duration) {
-        let before = self.service.map_or(time, |([last, _], _)| last);
-        self.service = Some(([time, before], now));
+    /// The largest batch that meets no slow start of TCP, among so many `validators`. A third of
+    /// their chunks make up a batch.
+    pub fn warm_bytes(&self, validators: usize) -> usize {
+        self.certified_bytes.max(FIRST_FLIGHT_BYTES * validators / 3).max(FIRST_DISPERSAL_BYTES)
     }
 
-    /// How long it has lately taken to disperse a batch. One slow time may be chance, and a very
-    /// long one a stall of the whole cluster.
-    pub fn service(&self, now: Duration) -> Option<Duration> {
-        let ([last, before], _) = self.service.filter(|(_, at)| now < *at + MEMORY)?;
-        Some(last.min(before).min(LONGEST_SERVICE))
+    /// Notes that it is sent a batch.
+    pub fn note_sent(&mut self, now: Duration) {
+        self.paid_at = self.paid_at.max(now) + self.pace();
+    }
+
+    pub fn pace(&self) -> Duration {
+        self.speed.map_or(Duration::ZERO, |(it, _)| it.pace.min(LONGEST_INTERVAL))
+    }
+
+    /// From when a further batch would not wait for its quota.
+    pub fn has_quota_at(&self) -> Duration {
+        self.paid_at.saturating_sub(BURST)
     }
 
     /// Notes that its stream has failed. It is no spare for a while, which doubles with each failure.

@@ -31,6 +31,11 @@ impl UploadWindow {
         self.batch_bytes
     }
 
+    /// Takes the size that the way to another carrier has shown, since both begin with the own link.
+    pub fn begin_like(&mut self, other: Self) {
+        self.batch_bytes = other.batch_bytes;
+    }
+
     /// Whether another batch fits behind the bytes that are `on_the_way`.
     pub fn has_room(self, on_the_way: usize) -> bool {
         on_the_way <= (UPLOADS - 1) * self.batch_bytes

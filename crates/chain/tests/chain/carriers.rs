@@ -1,10 +1,11 @@
 //! What choosing and hedging achieve, in the model's time (rules X22 and X23).
 
 use std::collections::{BTreeSet, VecDeque};
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tidelog_chain::Config;
-use tidelog_core::{CarryEvent, DropReason, ValidatorId};
+use tidelog_core::{CarryEvent, DropReason, LaneSpeed, ValidatorId};
 
 use crate::copy::{Copy, config};
 use crate::log::counting;
@@ -208,6 +209,32 @@ fn a_large_firm_keeps_up_while_the_rates_of_its_lanes_swing() {
         assert_at_most(firm.run(seconds(3)), 2500);
     }
     assert_at_most(firm.wait_of(0.5), 1000);
+}
+
+#[test]
+fn a_lane_that_says_it_is_thin_gets_no_batch_while_others_are_not() {
+    let mut firm = Firm::new(12, 6, |world| {
+        world.set_all(|it| it.lane_rate = 2e6);
+        world.validators[..3].iter_mut().for_each(|it| it.lane_rate = 1e5);
+    });
+    firm.load = (10, 25_000);
+    let before = firm.world.log.chain().count();
+    firm.run(seconds(10));
+    let lanes = firm.lanes(firm.world.log.chain().count() - before);
+    assert!(lanes.iter().all(|it| *it >= 3), "{lanes:?}");
+    assert_eq!(firm.hedges(), 0);
+}
+
+#[test]
+fn lanes_that_overstate_their_speed_cost_a_large_firm_one_hedge() {
+    let mut firm = Firm::large();
+    let (bytes_per_s, pace, delay) = (NonZeroU32::MAX, Duration::ZERO, Duration::ZERO);
+    for validator in &mut firm.world.validators[..2] {
+        validator.advice.speed = Some(LaneSpeed { bytes_per_s, pace, delay });
+        (validator.lane_rate, validator.downlink) = (1e5, 2e5);
+    }
+    assert_at_most(firm.run(seconds(4)), 1900);
+    assert_at_most(firm.run(seconds(4)), 1100);
 }
 
 #[test]

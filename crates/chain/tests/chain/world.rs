@@ -1,9 +1,12 @@
 //! Time, the gateway's link, and validators in front of the log.
 
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use tidelog_chain::{Answer, CallId, Config, Question, Role};
-use tidelog_core::{Advice, CarryEvent, DropReason, SignedBatch, Timestamp, ValidatorId};
+use tidelog_core::{
+    Advice, CarryEvent, DropReason, LaneSpeed, SignedBatch, Timestamp, ValidatorId,
+};
 
 use crate::copy::{Copy, Stream, today};
 use crate::log::{Fate, Log, counting};
@@ -30,6 +33,7 @@ pub enum Conduct {
 #[derive(Clone, Copy)]
 pub struct Validator {
     pub conduct: Conduct,
+    /// Unless this has a speed, it states its true one.
     pub advice: Advice,
     /// The round trip to it.
     pub latency: Duration,
@@ -93,6 +97,7 @@ impl World {
             count: 3,
             largest_bytes: 8_000_000,
             gives_notice: false,
+            speed: None,
         };
         let validator = Validator {
             conduct: Conduct::Honest,
@@ -248,7 +253,14 @@ impl World {
             }
             // A lane wants batches that it can disperse in 0.2 s.
             let bytes = validator.advice.bytes.min((validator.lane_rate / 5.0) as u32);
-            let advice = CarryEvent::Advice(Advice { bytes, ..validator.advice });
+            let bytes_per_s = validator.lane_rate.min(validator.downlink) as u32;
+            let speed = NonZeroU32::new(bytes_per_s).map(|bytes_per_s| LaneSpeed {
+                bytes_per_s,
+                pace: validator.pace,
+                delay: Duration::ZERO,
+            });
+            let speed = validator.advice.speed.or(speed);
+            let advice = CarryEvent::Advice(Advice { bytes, speed, ..validator.advice });
             stream.news.push((now + validator.latency, advice));
             let is_local = self.home_shares_link && stream.validator.0 == 0;
             let rate = if is_local { f64::INFINITY } else { share.min(validator.downlink) };

@@ -322,6 +322,7 @@ impl Gateway {
                     count: 250,
                     largest_bytes: bytes,
                     gives_notice: false,
+                    speed: None,
                 };
                 payer.handle_event(now, call, CarryEvent::Advice(advice));
             }

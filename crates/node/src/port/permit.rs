@@ -2,6 +2,7 @@
 //!
 //! The listener bounds a client's connections, requests and bytes. This adds its rights and its rates.
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -11,7 +12,7 @@ use axum::http::Extensions;
 use parking_lot::Mutex;
 use tidelog_api::Window;
 use tidelog_api::tidelog_server::SERVICE_NAME;
-use tidelog_core::{Advice, PayerHeader};
+use tidelog_core::{Advice, LaneSpeed, PayerHeader};
 use tidelog_listener::{Budget, Charge, Messages, Role};
 use tidelog_net::RateLimiter;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -205,7 +206,13 @@ impl Permit {
             (self.0.role().entry(), advice.interval.max(BURST / 2).as_secs_f64());
         let most =
             |rate: Option<u64>| rate.map_or(u32::MAX, |it| (it as f64 * seconds).ceil() as u32);
+        let own_rate = entry.submit_bytes_per_s.and_then(|it| NonZeroU32::new(it.try_into().ok()?));
+        let narrow = |speed: LaneSpeed| LaneSpeed {
+            bytes_per_s: speed.bytes_per_s.min(own_rate.unwrap_or(NonZeroU32::MAX)),
+            ..speed
+        };
         Advice {
+            speed: advice.speed.map(narrow),
             bytes: advice.bytes.min(most(entry.submit_bytes_per_s)),
             count: advice.count.min(most(entry.submit_transactions_per_s)),
             ..advice

@@ -144,6 +144,7 @@ impl OwnLane<'_> {
             count: count.min(largest_count) as u32,
             largest_bytes,
             gives_notice: self.epochs.is_some_and(|it| it.is_unsteady(self.cx.now())),
+            speed: Some(self.policy.advised_speed(&self.cx.env, stream)),
         };
         self.cx.emit(Event::Carried(stream, CarryNews::Advice(advice)));
     }

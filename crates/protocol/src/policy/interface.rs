@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BatchId, Beat, BlockNumber, FullBlock, Header, Tip, ValidatorId, ValidatorSet, View,
+    BatchId, Beat, BlockNumber, FullBlock, Header, LaneSpeed, Tip, ValidatorId, ValidatorSet, View,
 };
 
 use super::ack_schedule::AckSchedule;
@@ -16,6 +16,7 @@ use super::catch_up::{CatchUp, Lag};
 use super::complaints::Complaints;
 use super::early_tips::EarlyTips;
 use super::hidden_decisions::HiddenDecisions;
+use super::lane_use::{LaneUse, Link};
 use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
@@ -39,6 +40,7 @@ pub(crate) struct Policy {
     batch_timer: BatchTimer,
     batch_limit: BatchLimit,
     turns: Turns,
+    lane_use: LaneUse,
     pub ticker: Ticker,
     offers: Offers,
     view_timer: ViewTimer,
@@ -72,6 +74,7 @@ impl Policy {
             batch_timer: BatchTimer::new(env, tuning),
             batch_limit: BatchLimit::default(),
             turns: Turns::default(),
+            lane_use: LaneUse::default(),
             ticker: Ticker::default(),
             offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
             view_timer: ViewTimer::new(tuning),
@@ -92,7 +95,7 @@ impl Policy {
     /// An epoch begins. What has been measured of the links and the load still holds, and nothing else does.
     pub fn on_epoch(&mut self, env: &Env, changed: &ValidatorSet) {
         let old = std::mem::replace(self, Self::new(env, self.tuning));
-        (self.links, self.turns) = (old.links, old.turns);
+        (self.links, self.turns, self.lane_use) = (old.links, old.turns, old.lane_use);
         (self.batch_timer, self.batch_limit) = (old.batch_timer, old.batch_limit);
         self.offers.uplink = old.offers.uplink;
         self.links.on_epoch(env);
@@ -128,6 +131,7 @@ impl Policy {
         self.offers.uplink.pace.set_rate(uplink);
         self.offers.peers.on_downlinks(downlinks);
         self.batch_limit.on_downlinks(env, downlinks);
+        self.lane_use.downlink = Some(downlink);
     }
 
     /// The nonce and the report of a ping to everybody, if one is due.
@@ -222,6 +226,7 @@ impl Policy {
         self.batch_timer.on_sealed(env, header);
         let stream = if let Turn::Carried(stream) = turn { Some(stream) } else { None };
         self.turns.on_sealed(env.now, stream, header.payer().map(|it| it.part.account), size);
+        self.lane_use.on_sealed(env.now, stream, header);
         if stream.is_none() {
             self.batch_limit.on_sealed();
         }
@@ -230,6 +235,16 @@ impl Policy {
     /// The bytes and the transactions that a signed batch should have at most. Neither is 0.
     pub fn advised_size(&self, env: &Env) -> (usize, u64) {
         self.batch_limit.advised(env, &self.offers.uplink.pace)
+    }
+
+    /// How quickly the lane would carry the batches of `stream`.
+    pub fn advised_speed(&self, env: &Env, stream: StreamId) -> LaneSpeed {
+        let link = Link {
+            uplink: self.offers.uplink.rate(),
+            chunks: self.offers.peers.chunk_rate(env.now),
+            quorum_round_trip: self.links.quorum_round_trip(),
+        };
+        self.lane_use.speed(env, link, Some(stream))
     }
 
     /// The time between two batches of the account that `stream` has lately brought.

@@ -36,6 +36,7 @@ mod complaints;
 mod early_tips;
 mod hidden_decisions;
 mod interface;
+mod lane_use;
 mod leader_election;
 mod links;
 mod offers;

@@ -80,7 +80,7 @@ impl PeerSelection {
     }
 
     /// The bytes a second that one chunk of every batch has lately come to.
-    fn chunk_rate(&self, now: Duration) -> f64 {
+    pub fn chunk_rate(&self, now: Duration) -> f64 {
         self.chunk_rate * (-(now - self.counted_at).div_duration_f64(MEMORY)).exp()
     }
 

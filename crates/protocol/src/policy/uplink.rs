@@ -25,7 +25,7 @@ impl Default for Uplink {
 
 impl Uplink {
     /// In bytes a second.
-    fn rate(&self) -> f64 {
+    pub fn rate(&self) -> f64 {
         self.pace.amount_in(Duration::from_secs(1)) as f64
     }
 

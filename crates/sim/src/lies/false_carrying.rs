@@ -60,7 +60,9 @@ impl FalseCarrying {
             _ => (advice.bytes, u32::MAX),
         };
         let (bytes, count, largest_bytes) = (size, size, size);
-        *advice = Advice { interval_us, bytes, count, largest_bytes, gives_notice: false };
+        *advice =
+            Advice { interval_us, bytes, count, largest_bytes, gives_notice: false, ..*advice };
+        (advice.bytes_per_s, advice.pace_us, advice.delay_us) = (size, interval_us, interval_us);
         Some(())
     }
 

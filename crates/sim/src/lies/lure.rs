@@ -28,6 +28,7 @@ pub(super) fn advise(misbehaviour: &Misbehaviour, response: &mut CarryResponse) 
     {
         (it.interval_us, it.gives_notice) = (0, false);
         (it.bytes, it.count, it.largest_bytes) = (u32::MAX, u32::MAX, u32::MAX);
+        (it.bytes_per_s, it.pace_us, it.delay_us) = (u32::MAX, 0, 0);
     }
 }
 
