@@ -1,5 +1,7 @@
 //! Several gateways for one account: standbys, copies, backups, resumed machines and spare keys.
 
+use std::time::Instant;
+
 use futures::future::join_all;
 use futures::stream;
 use rustix::process::Signal;
@@ -42,6 +44,26 @@ async fn a_standby_reads_along_and_gives_the_same_answers_when_it_takes_over() {
     assert_eq!(standby.metric("takeovers_total").await, 1);
     assert!(counted(&cluster, 2).await.keys().eq(["1", "2"]));
     assert_no_warning(&cluster);
+}
+
+/// The times that it prints are those of journal/a-predicted-finish.md.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_pays_again_once_the_standby_has_died_just_after_its_takeover() {
+    let cluster = Cluster::running(4);
+    let (_writer, app) = start(&cluster, &[]);
+    let (standby, other) = start_in(&cluster, "standby", 1, &["--node", "1"]);
+    app.pay("1", "", "10").await;
+    other.state("1").await;
+    let began = Instant::now();
+    other.pay("2", "", "10").await;
+    println!("the standby has paid after {:?}", began.elapsed());
+    drop(standby);
+
+    let began = Instant::now();
+    app.pay("3", "", "10").await;
+    println!("the writer has paid again after {:?}", began.elapsed());
+    assert_eq!(app.metric("takeovers_total").await, 2);
+    assert!(counted(&cluster, 2).await.keys().eq(["1", "2", "3"]));
 }
 
 #[tokio::test(flavor = "multi_thread")]
