@@ -69,6 +69,11 @@ impl Inbox {
         Some(event)
     }
 
+    /// Whether no event is waiting.
+    pub fn is_empty(&self) -> bool {
+        self.0.state.lock().waiting.is_empty()
+    }
+
     /// Waits for the next event. Cancelling the wait loses nothing.
     pub async fn recv(&mut self) -> Event {
         self.recv_urgent(None).await

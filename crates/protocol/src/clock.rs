@@ -206,10 +206,15 @@ impl Clock {
         has_reached
     }
 
+    /// Whether a fresh cut with this `timestamp` is too old for a lock vote (rule T2).
+    pub fn is_stale(&self, timestamp: Timestamp) -> bool {
+        self.latest() > timestamp.plus(MOST_BEHIND)
+    }
+
     /// Whether a fresh cut with this `timestamp` may get a lock vote now (rule T2).
     pub fn allows_cut(&self, env: &mut Env, timestamp: Timestamp) -> bool {
         self.reading.is_some()
-            && self.latest() <= timestamp.plus(MOST_BEHIND)
+            && !self.is_stale(timestamp)
             && self.has_reached(env, timestamp, MOST_AHEAD)
     }
 

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{BlockNumber, Quota, Rules, Thresholds, ValidatorId, ValidatorSet};
 
+use crate::laggards::Laggards;
 use crate::spare_batches::Loads;
 
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
@@ -21,6 +22,8 @@ pub(crate) struct Env {
     pub first_block: BlockNumber,
     pub first_leader: ValidatorId,
     pub loads: Loads,
+    pub laggards: Laggards,
+    pub overloaded_until: Duration,
     pub now: Duration,
     /// When the orderer must be polled next.
     pub deadline: Duration,
@@ -46,6 +49,8 @@ impl Env {
             first_block,
             first_leader,
             loads: Loads::new(thresholds),
+            laggards: Laggards::default(),
+            overloaded_until: Duration::ZERO,
             now,
             deadline: now,
             rng,
@@ -56,6 +61,7 @@ impl Env {
     /// Takes up another number of seats.
     pub fn resize(&mut self, thresholds: Thresholds) {
         (self.thresholds, self.loads) = (thresholds, Loads::new(thresholds));
+        self.laggards = Laggards::default();
         self.ignored_until.resize(thresholds.n, Duration::ZERO);
     }
 
@@ -106,5 +112,21 @@ impl Env {
 
     pub fn everyone(&self) -> ValidatorSet {
         self.thresholds.validators().collect()
+    }
+
+    /// Whether processor time is so short, here or in every quorum, that only what cannot wait
+    /// should be done (rule V8).
+    pub fn is_overloaded(&self) -> bool {
+        self.now < self.overloaded_until
+    }
+
+    /// Whom a timer may send something again now. An overload is reason enough for a missing answer.
+    pub fn repeat_to(&mut self) -> ValidatorSet {
+        let is_skipped = |id: &ValidatorId| {
+            *id != self.me && (self.is_overloaded() || self.laggards.is_behind(*id, self.now))
+        };
+        let (skipped, to): (Vec<_>, Vec<_>) = self.thresholds.validators().partition(is_skipped);
+        self.laggards.skipped.extend(skipped);
+        to.into_iter().collect()
     }
 }

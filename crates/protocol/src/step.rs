@@ -95,6 +95,8 @@ pub enum Input {
     Witness(Testimony),
     /// What the machine's clocks show. Until the first of these, the clock is in doubt (rule T4).
     Clock(ClockReading),
+    /// For this long, more input has always been waiting when a poll was over. It affects only speed (rule V8).
+    Busy(Duration),
     /// The mesh's estimates, in bytes a second. They affect only speed.
     Bandwidth {
         /// What the own uplink carries. It is above zero.

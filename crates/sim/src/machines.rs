@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use tidelog_net::Turns;
+use tidelog_protocol::wire::{Message, RecoveryMessage};
 
 use crate::network::Packet;
 
@@ -20,6 +21,8 @@ pub(crate) mod cost {
     pub const RECEIVING: Duration = Duration::from_micros(35);
     /// Writing a message to one peer's socket.
     pub const SENDING: Duration = Duration::from_micros(25);
+    /// A stamp of the sender's counter shares its packet with the vote that follows it.
+    pub const RIDING_ALONG: Duration = Duration::from_micros(3);
     /// A poll, for each validator of the cluster.
     pub const POLLING_EACH: Duration = Duration::from_nanos(500);
     /// Checking a chunk against its root, and storing it.
@@ -33,6 +36,14 @@ pub(crate) mod cost {
     pub const COMBINING: Duration = Duration::from_micros(85);
     /// Aggregates are checked by pairings: one for each, and one for all of a call.
     pub const PAIRING: Duration = Duration::from_micros(600);
+}
+
+/// What `message` costs at one end of its connection, if a packet of its own costs `alone`.
+pub(crate) fn cost_of(message: &Message, alone: Duration) -> Duration {
+    match message {
+        Message::Recovery(RecoveryMessage::Stamp(_)) => cost::RIDING_ALONG,
+        _ => alone,
+    }
 }
 
 /// The longest that a real validator takes messages without a poll.
@@ -75,6 +86,8 @@ pub(crate) struct Load {
     pub inbox: Turns<Packet>,
     /// When the processor will have done all that it has taken on.
     pub busy_until: Duration,
+    /// When it was last idle.
+    pub busy_since: Duration,
     /// When the last poll that it has put off is due.
     pub poll_at: Duration,
     /// All its work so far, at full speed.
@@ -84,13 +97,16 @@ pub(crate) struct Load {
 
 impl Load {
     pub fn new(machine: Machine) -> Self {
-        let (inbox, busy_until, poll_at, worked, sending_until) = Default::default();
-        Self { machine, inbox, busy_until, poll_at, worked, sending_until }
+        let (inbox, busy_until, busy_since, poll_at, worked, sending_until) = Default::default();
+        Self { machine, inbox, busy_until, busy_since, poll_at, worked, sending_until }
     }
 
     /// The processor takes on work that has this `cost` at full speed.
     pub fn work(&mut self, now: Duration, cost: Duration) {
         self.worked += cost;
+        if self.busy_until < now {
+            self.busy_since = now;
+        }
         self.busy_until = self.busy_until.max(now) + cost.mul_f64(self.machine.slowness);
     }
 
@@ -107,8 +123,7 @@ impl Load {
         (bytes, is_chunk): (usize, bool),
         round_trip: Duration,
     ) -> Duration {
-        self.work(now, cost::SENDING);
-        let now = self.busy_until;
+        let now = now.max(self.busy_until);
         self.sending_until = self.sending_until.max(now)
             + Duration::from_secs_f64(bytes as f64 / self.machine.bytes_per_s);
         let backlog = self.sending_until - now;

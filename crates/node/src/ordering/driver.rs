@@ -72,6 +72,7 @@ pub(crate) fn begin(
         disk_was_old: 0,
         state: VotingState::Checking,
         next_summary: Duration::ZERO,
+        busy_since: None,
     };
     let (mut end, ended) = oneshot::channel();
     let thread = thread::Builder::new().name("ordering".into()).spawn(move || {
@@ -122,6 +123,7 @@ struct Driver {
     /// As in the last summary.
     disk_was_old: u64,
     next_summary: Duration,
+    busy_since: Option<Instant>,
 }
 
 impl Driver {
@@ -149,6 +151,7 @@ impl Driver {
                 (has_time && held_until.is_some()).then(|| inbound::dispersal(self.epoch));
             // Yields to Tokio now and then, so that a busy loop still notices a request to stop.
             tokio::task::consume_budget().await;
+            self.note_busyness();
             tokio::select! {
                 biased;
                 Err(failed) = self.committer.failed() => return Err(failed),
@@ -164,6 +167,15 @@ impl Driver {
                 () = tokio::time::sleep_until((self.start + wake).into()) => {}
             }
             self.take_what_is_ready();
+        }
+    }
+
+    /// Tells the orderer for how long its peers' messages have left this thread no rest.
+    fn note_busyness(&mut self) {
+        match (self.peers.ordering.is_empty(), self.busy_since) {
+            (true, _) => self.busy_since = None,
+            (false, None) => self.busy_since = Some(Instant::now()),
+            (false, Some(since)) => self.handle(Input::Busy(since.elapsed())),
         }
     }
 

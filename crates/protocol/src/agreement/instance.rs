@@ -114,9 +114,11 @@ impl Instance {
         self.current.voter.has_voted()
     }
 
-    /// A fresh cut that has this validator's vote, or waits for it.
+    /// A fresh cut that has this validator's vote, waits for it, or is its own.
     pub fn cut(&self, digest: &Digest) -> Option<&Cut> {
-        self.records.cut(digest).or_else(|| self.current.voter.waiting_cut(digest))
+        let own = self.current.proposer.as_ref().filter(|it| it.proposal.ballot.cut == *digest);
+        let own = own.and_then(|it| Some(&it.proposal.fresh.as_ref()?.0));
+        own.or(self.records.cut(digest)).or_else(|| self.current.voter.waiting_cut(digest))
     }
 
     /// The tips that this validator has proposed in the current view.
@@ -367,7 +369,8 @@ impl Instance {
             self.relay(cx, routes);
         }
         if self.current.resend.due(&mut cx.env) {
-            self.resend(cx, &cx.env.everyone());
+            let to = cx.env.repeat_to();
+            self.resend(cx, &to);
         }
         None
     }
@@ -406,7 +409,7 @@ impl Instance {
         leader: ValidatorId,
     ) {
         assert!(self.may_propose(cx), "a proposer has one proposal in a view (rule A2)");
-        let (everyone, mut claimed) = (cx.env.everyone(), Vec::new());
+        let (mut everyone, mut claimed) = (cx.env.everyone(), Vec::new());
         let (cut, fresh) = match self.dictated() {
             Some(cut) => (cut, None),
             None => {
@@ -427,11 +430,16 @@ impl Instance {
                 (cut.digest(), Some((cut, certificates)))
             }
         };
+        // Its own vote would need those claims verified. It casts that if the others' are late.
+        let skips_own_vote = which == Claims::None && !claimed.is_empty();
         let (number, view) = (self.number.0, self.view().0);
         tracing::debug!(target: "steps", "proposing {number} {view} {} {}", early.len(), claimed.len());
         let proposal = OwnProposal { ballot: self.ballot(cx.me(), cut), fresh };
         self.records.add(cx, &Record::Proposal(proposal.clone()));
         let proposer = self.current.proposer.insert(Proposer::new(cx, proposal, claimed));
+        if skips_own_vote {
+            everyone.remove(cx.me());
+        }
         proposer.send_latest(cx, &everyone, &self.state.new_view);
     }
 

@@ -233,6 +233,10 @@ impl Voter {
         let Waiting { ballot, compact, cut, .. } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
+            // It gets no vote below, so a validator that is behind verifies nothing for it.
+            Some(cut) if cut.timestamp.known().is_some_and(|it| cx.clock.is_stale(it)) => {
+                ValidatorSet::default()
+            }
             Some(cut) => lanes.unvouched(cx, ballot.instance, &cut.tips, &[])?.0,
             None => {
                 let unknown =

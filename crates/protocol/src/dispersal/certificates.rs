@@ -25,6 +25,8 @@ pub(super) struct Held {
     pub certificate: AvailabilityCertificate,
     pub tip: Tip,
     pub verified: bool,
+    /// Whether an offer of its batch has been dropped for it.
+    has_superseded: bool,
 }
 
 impl Certificates {
@@ -59,7 +61,7 @@ impl Certificates {
         if tip.id() <= self.ordered || self.held.get(&tip.id()).is_some_and(stays) {
             return false;
         }
-        self.held.insert(tip.id(), Held { certificate, tip, verified });
+        self.held.insert(tip.id(), Held { certificate, tip, verified, has_superseded: false });
         self.trim(false, self.allowance);
         self.trim(true, 2 * self.allowance);
         self.find_end();
@@ -113,6 +115,14 @@ impl Certificates {
 
     pub fn of(&self, tip: &Tip) -> Option<&Held> {
         self.at(tip.id()).filter(|held| held.tip == *tip)
+    }
+
+    /// Whether an offer of `header` is not worth checking, since a verified certificate has overtaken
+    /// it (rule V8). Only one is dropped: an owner that repeats it has lost that certificate.
+    pub fn supersedes(&mut self, header: &Header) -> bool {
+        let held = self.held.get_mut(&header.id());
+        held.filter(|it| it.verified && it.certificate.header == *header)
+            .is_some_and(|it| !std::mem::replace(&mut it.has_superseded, true))
     }
 
     pub fn confirm(&mut self, id: BatchId) {

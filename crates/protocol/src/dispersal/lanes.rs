@@ -35,6 +35,8 @@ pub(crate) enum Claims {
     All,
     /// Those of the batches that it has not voted for, without which it cannot vouch (rule L5).
     Needed,
+    /// None, so that it may be unable to vote for its own proposal (rule V8).
+    None,
 }
 
 /// How far some lanes have certificates.
@@ -118,8 +120,11 @@ impl Lanes {
         offer: Offer,
         has_charter: impl Fn(&Digest) -> bool,
     ) {
-        self.waiting.insert(owner);
-        self.lanes[owner.index()].voter.on_offer(cx, offer, has_charter);
+        let Lane { voter, certificates, .. } = &mut self.lanes[owner.index()];
+        if !certificates.supersedes(&offer.signed.header) {
+            self.waiting.insert(owner);
+            voter.on_offer(cx, offer, has_charter);
+        }
     }
 
     pub fn on_want_vote(
@@ -281,7 +286,12 @@ impl Lanes {
             self.lanes[tip.lane.index()].voter.voted(tip.id()).is_some_and(|it| it.0 == tip)
         };
         let tips = self.chains(lanes).map(|held| held.tip);
-        self.verify_claims(cx, tips.filter(|it| which == Claims::All || !has_vote(it)).collect());
+        let is_picked = |tip: &Tip| match which {
+            Claims::All => true,
+            Claims::Needed => !has_vote(tip),
+            Claims::None => false,
+        };
+        self.verify_claims(cx, tips.filter(is_picked).collect());
     }
 
     /// How far each of `lanes` is certified, once `which` claims have been verified.

@@ -229,10 +229,14 @@ impl Orderer {
                 }
             }
             LinkMessage::Pong { nonce, clock } => {
-                let round_trip = self.policy.on_pong(&self.cx.env, from, nonce);
+                let round_trip = self.policy.on_pong(&mut self.cx.env, from, nonce);
                 self.cx.clock.on_named(from, clock.time, round_trip);
                 self.policy.ticker.on_report(from, clock.beat);
+                if self.policy.has_caught_up(&mut self.cx.env, from) {
+                    self.repeat(ValidatorSet::from_iter([from]));
+                }
             }
+            LinkMessage::Overloaded => self.policy.on_overloaded(&mut self.cx.env, from),
             LinkMessage::Complaint(it) => self.policy.on_complaint(&self.cx.env, from, it),
         }
     }
@@ -260,12 +264,20 @@ impl Orderer {
         if self.recovery.horizon().is_some() && cx.thresholds().contains(cx.me()) {
             // A validator that has just begun asks this of itself, and then tells everybody.
             let to = if peer == cx.me() { cx.env.everyone() } else { to };
-            self.ledger.send_newest(cx, to.clone());
             self.ledger.ask(cx, peer);
+            self.policy.on_offers_lost(&cx.env, &self.owner.disperser, peer);
+            self.repeat(to);
+        }
+    }
+
+    /// Sends what the timers would repeat.
+    fn repeat(&mut self, to: ValidatorSet) {
+        if self.recovery.horizon().is_some() {
+            let cx = &mut self.cx;
+            self.ledger.send_newest(cx, to.clone());
             self.lanes.resend(cx, to.clone());
             self.agreement.resend(cx, &to);
             self.ending.resend(cx, to);
-            self.policy.on_offers_lost(&cx.env, &self.owner.disperser, peer);
         }
     }
 
@@ -364,24 +376,26 @@ impl Orderer {
             .drive(horizon);
 
         let busy = owner.has_unordered() || lanes.claimed().next().is_some();
-        if let Some((nonce, report)) = policy.ping(&mut cx.env, busy || is_in_doubt, fit_to_lead) {
+        if let Some((to, ping)) = policy.ping(&mut cx.env, busy || is_in_doubt, fit_to_lead) {
             // A complaint that was lost is repeated with the pings.
             let complaint = policy.complaint(&mut cx.env, head, true).map(LinkMessage::Complaint);
-            for message in complaint.into_iter().chain([LinkMessage::Ping(nonce, report)]) {
-                cx.send_now(cx.thresholds().validators(), message);
+            for message in complaint.into_iter().chain(ping) {
+                cx.send_now(to.iter(), message);
             }
         }
         if !busy {
             self.unstalled_at = cx.now();
         }
         if self.resend_ack.due(&mut cx.env) {
-            ledger.send_newest(cx, cx.env.everyone());
-            self.ending.resend(cx, cx.env.everyone());
+            let to = cx.env.repeat_to();
+            ledger.send_newest(cx, to.clone());
+            self.ending.resend(cx, to);
         }
         if !owner.has_unordered() {
             self.resend_certificates = Backoff::new(cx.now(), RESEND_AFTER);
         } else if self.resend_certificates.due(&mut cx.env) {
-            lanes.resend(cx, cx.env.everyone());
+            let to = cx.env.repeat_to();
+            lanes.resend(cx, to);
         }
     }
 
@@ -435,13 +449,14 @@ impl Ordering for Orderer {
             }
             Input::Connected(peer) if peer != cx.me() && cx.thresholds().contains(peer) => {
                 self.epochs.iter_mut().for_each(|it| it.on_connected(cx, peer));
-                self.policy.ticker.on_connected(peer);
+                self.policy.on_connected(&mut cx.env, peer);
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) | Input::Clock(_) => {}
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
+            Input::Busy(time) => self.policy.on_busy(&mut cx.env, time),
             Input::Bandwidth { uplink, downlink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, [uplink, downlink], &downlinks)
             }

@@ -82,13 +82,21 @@ impl Views<'_> {
 
     /// The claims that a proposer in `view` must verify.
     fn claims_in(cx: &Context, policy: &Policy, view: View) -> Claims {
-        let may_trust = view == View(0) && cx.rules().has_leader(view);
-        if may_trust && policy.trusts_claims(&cx.env) { Claims::Needed } else { Claims::All }
+        let may_trust = cx.rules().has_leader(view);
+        match may_trust && policy.trusts_claims(&cx.env) {
+            true if policy.spares_own_vote(&cx.env) => Claims::None,
+            true => Claims::Needed,
+            false => Claims::All,
+        }
     }
 
     /// Verifies the claims that its next proposal or vote will rest on.
     fn verify_ahead(&mut self) {
         let Self { cx, policy, lanes, agreement, .. } = self;
+        // Most of the batches that it has not voted for then wait in its own inbox.
+        if cx.env.is_overloaded() {
+            return;
+        }
         let needs_all = |number: BlockNumber| {
             let (view, leader) = agreement.view(cx, number);
             let is_next = view == View(0) && agreement.leaders()[&number][1] == cx.me();

@@ -34,6 +34,9 @@ pub(super) struct BatchTimer {
     /// When each unordered batch was sealed. The lane's quota bounds them.
     unordered: VecDeque<(BatchId, Duration)>,
     quota: QuotaLimiter,
+    /// How many times too much work the voters have. The lanes then have that many times fewer batches
+    /// in flight. The intervals grow by its square, so that no queue is left standing in the lanes.
+    pub strain: f64,
 }
 
 impl BatchTimer {
@@ -45,6 +48,7 @@ impl BatchTimer {
             senders: Senders::new(env),
             one_in: env.thresholds.n as f64,
             sealed_at: None,
+            strain: 1.0,
             unordered: VecDeque::new(),
             quota: QuotaLimiter::new(env.own_quota(), env.thresholds, QUOTA_SHARE, QUOTA_BURST),
         }
@@ -109,7 +113,8 @@ impl BatchTimer {
     fn slowed(&self, env: &Env, interval: Duration) -> Duration {
         let waited =
             self.unordered.front().map_or(Duration::ZERO, |(_, sealed_at)| env.now - *sealed_at);
-        (interval + waited.saturating_sub(ORDERED_WITHIN)).min(LONGEST_INTERVAL.max(interval))
+        (interval.mul_f64(self.strain.powi(2)) + waited.saturating_sub(ORDERED_WITHIN))
+            .min(LONGEST_INTERVAL.max(interval))
     }
 }
 

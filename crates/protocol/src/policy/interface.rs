@@ -21,6 +21,8 @@ use super::leader_election::LeaderElection;
 use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::outage::Outage;
+use super::overload::Overload;
+use super::parameters::ordering::overload::RESPITE;
 use super::parameters::ordering::views::{LEAD, VOTE_DELAY};
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
@@ -32,7 +34,7 @@ use super::view_timer::ViewTimer;
 use crate::carry::StreamId;
 use crate::env::Env;
 use crate::wire::{
-    AgreementMessage, Complaint, ComplaintReport, Decision, RoundTrips, ViewMessage,
+    AgreementMessage, Complaint, ComplaintReport, Decision, LinkMessage, RoundTrips, ViewMessage,
 };
 
 pub(crate) struct Policy {
@@ -46,6 +48,7 @@ pub(crate) struct Policy {
     view_timer: ViewTimer,
     unordered: Unordered,
     outage: Outage,
+    overload: Overload,
     complaints: Complaints,
     leader_election: LeaderElection,
     hidden_decisions: HiddenDecisions,
@@ -80,6 +83,7 @@ impl Policy {
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             outage: Outage::default(),
+            overload: Overload::new(env),
             complaints: Complaints::new(env),
             leader_election: LeaderElection::new(env),
             hidden_decisions: HiddenDecisions::new(env),
@@ -106,6 +110,7 @@ impl Policy {
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         let has_only_ticks = block.headers.iter().map(|it| it.beat().is_some()).min();
         has_only_ticks.inspect(|only| self.links.on_ordered(env, *only));
+        self.batch_timer.strain = self.offers.peers.strain(env);
         self.batch_timer.on_block(env, block, has_only_ticks == Some(true));
         self.offers.peers.on_block(env, block);
         self.acks.on_block(env, block);
@@ -134,14 +139,46 @@ impl Policy {
         self.lane_use.downlink = Some(downlink);
     }
 
-    /// The nonce and the report of a ping to everybody, if one is due.
+    /// A ping with what goes along, and whom to send those, if one is due.
     pub fn ping(
         &mut self,
         env: &mut Env,
         busy: bool,
         fit_to_lead: bool,
-    ) -> Option<(u64, RoundTrips)> {
-        self.links.ping(env, busy || self.ticker.is_asking(), fit_to_lead)
+    ) -> Option<(ValidatorSet, Vec<LinkMessage>)> {
+        let busy = busy || self.ticker.is_asking();
+        let (to, nonce, report) = self.links.ping(env, busy, fit_to_lead)?;
+        let word = self.overload.is_own(env).then_some(LinkMessage::Overloaded);
+        Some((to, word.into_iter().chain([LinkMessage::Ping(nonce, report)]).collect()))
+    }
+
+    /// A new connection brings all repeats, and the pings on the old one may be lost.
+    pub fn on_connected(&mut self, env: &mut Env, peer: ValidatorId) {
+        self.ticker.on_connected(peer);
+        self.links.on_connected(env, peer);
+    }
+
+    /// Whether `peer`, which has just answered a ping, is now to be sent the repeats that it has missed.
+    pub fn has_caught_up(&mut self, env: &mut Env, peer: ValidatorId) -> bool {
+        self.links.has_caught_up(env, peer)
+    }
+
+    /// This validator has had no idle moment for so long a `time`.
+    pub fn on_busy(&mut self, env: &mut Env, time: Duration) {
+        if self.overload.on_busy(env, time) {
+            self.links.hurry(env);
+        }
+    }
+
+    /// A peer says that it is short of processor time.
+    pub fn on_overloaded(&mut self, env: &mut Env, from: ValidatorId) {
+        self.overload.on_word(env, from);
+    }
+
+    /// Whether it is short of that too, and could as a leader get a quorum without its own vote.
+    pub fn spares_own_vote(&self, env: &Env) -> bool {
+        let answering = env.thresholds.validators().filter(|id| self.links.answers(*id, env.now));
+        self.overload.is_own(env) && answering.count() > env.thresholds.q
     }
 
     /// Any message has come from a peer.
@@ -154,7 +191,7 @@ impl Policy {
     }
 
     /// Returns how long the answer has taken, if it is one to a recent ping.
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
+    pub fn on_pong(&mut self, env: &mut Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
         self.links.on_pong(env, from, nonce)
     }
 
@@ -185,7 +222,7 @@ impl Policy {
 
     /// Whether another batch could be dispersed at once.
     pub fn has_room(&self, env: &Env, votes: &impl Votes) -> bool {
-        self.offers.has_room(env.now, votes)
+        self.offers.has_room(env, votes)
     }
 
     /// The beat to seal a tick for now, if the lane `may_tick`. `held` is the head's beat, with the
@@ -257,6 +294,7 @@ impl Policy {
 impl Policy {
     pub fn on_launched(&mut self, env: &mut Env, votes: &impl Votes, header: &Header) {
         self.offers.on_launched(env, &self.links, votes, header);
+        self.batch_timer.strain = self.offers.peers.strain(env);
     }
 
     pub fn next_offer(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
@@ -296,7 +334,8 @@ impl Policy {
         self.offers.on_fence(env);
     }
 
-    pub fn on_certified(&self, env: &Env, id: BatchId) {
+    pub fn on_certified(&mut self, env: &Env, id: BatchId) {
+        self.offers.peers.measure_queues(env, &self.links);
         self.offers.on_certified(env, &self.links, id);
     }
 
@@ -317,7 +356,7 @@ impl Policy {
 
     /// Whether a view that nobody waits for may start now.
     pub fn may_start(&self, env: &mut Env, view: View) -> bool {
-        self.view_timer.may_start(env, view)
+        self.view_timer.may_start(env, &self.links, view)
     }
 
     /// Takes the batches that have this validator's vote and no certificate, with their lengths, by
@@ -328,12 +367,16 @@ impl Policy {
 
     /// Those of them that a first leader may propose now, at most one in each lane.
     pub fn early_tips(&self, env: &mut Env) -> Vec<Tip> {
+        // Offers then wait at their voters, and so would a block that had their tips.
+        if env.is_overloaded() {
+            return Vec::new();
+        }
         let needs_certificates = !self.offers.peers.has_quorum_with_room(env);
         self.early_tips
             .tips(env, needs_certificates.then(|| self.links.quorum_round_trip().mul_f64(LEAD)))
     }
 
-    /// Whether the first leader of an instance need not verify the certificates of batches that it
+    /// Whether a leader need not verify the certificates of batches that it
     /// has voted for.
     pub fn trusts_claims(&self, env: &Env) -> bool {
         self.early_tips.trusts_claims(env)
@@ -348,7 +391,10 @@ impl Policy {
     /// Whether a proposal with early tips, which has lacked lock votes `since` then, needs help.
     pub fn votes_are_late(&mut self, env: &mut Env, since: Duration) -> bool {
         let timeout = self.view_timer.timeout(env, &self.links);
-        self.early_tips.are_late(env, since, timeout)
+        // The help is to verify every certificate, for which an overloaded leader has no time.
+        let respite =
+            if self.spares_own_vote(env) { RESPITE.min(timeout / 4) } else { Duration::ZERO };
+        self.early_tips.are_late(env, since + respite, timeout)
     }
 
     /// Whether to give such a proposal up, if there is no help.
@@ -359,7 +405,7 @@ impl Policy {
 
     /// A fresh cut is being proposed in `view`. Returns the leader for it to name.
     pub fn nominate(&mut self, env: &Env, view: View, incumbents: &ValidatorSet) -> ValidatorId {
-        self.view_timer.on_proposed(env, &self.links, view);
+        self.view_timer.on_proposed(env, view);
         self.leader_election.nominate(env, &self.links, incumbents)
     }
 

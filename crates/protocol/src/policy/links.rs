@@ -11,10 +11,14 @@ use rand::RngExt;
 use tidelog_core::{ValidatorId, ValidatorSet};
 
 use super::parameters::ordering::links::*;
+use super::parameters::ordering::overload::PING_INTERVAL;
 use super::relays;
-use super::roll_call::RollCall;
+use super::roll_call::{RollCall, ping_interval};
 use crate::env::Env;
 use crate::wire::RoundTrips;
+
+/// Of the pings that a peer has not answered, the oldest are remembered, and the last.
+const MOST_UNANSWERED: usize = 16;
 
 pub(super) struct Links {
     links: Vec<Link>,
@@ -22,6 +26,9 @@ pub(super) struct Links {
     pings: VecDeque<(u64, Duration)>,
     quorum_round_trip: Duration,
     usual_quorum_round_trip: Duration,
+    lag: Duration,
+    /// Whether the next ping has news, and so goes to those that are behind too.
+    has_news: bool,
     /// How long its link takes for what a leader sends about one block, as of `rated_at`.
     leader_send_time: Duration,
     rated_at: Duration,
@@ -38,7 +45,13 @@ pub(super) struct Links {
 #[derive(Clone, Default)]
 struct Link {
     round_trip: Option<Duration>,
-    unanswered_since: Option<Duration>,
+    /// When the pings left that it has yet to answer, oldest first.
+    unanswered: VecDeque<Duration>,
+    /// How long its last pong took, however long that was. A peer that has sent none may not even
+    /// be connected, and so is not taken to be behind.
+    last_delay: Option<Duration>,
+    /// When a pong of its last left it with no repeats to catch up on.
+    up_to_date_at: Duration,
     /// The peer's last report.
     report: RoundTrips,
     /// The peer's round trip to a quorum, by the others' reports.
@@ -48,7 +61,24 @@ struct Link {
 impl Link {
     fn answers(&self, now: Duration) -> bool {
         let wait = 2 * self.round_trip.unwrap_or_default() + SILENT;
-        self.unanswered_since.is_none_or(|since| now < since + wait)
+        self.unanswered.front().is_none_or(|since| now < *since + wait)
+    }
+
+    fn owed_for(&self, now: Duration) -> Duration {
+        let since = self.last_delay.and(self.unanswered.front());
+        since.map_or(Duration::ZERO, |since| now.saturating_sub(*since))
+    }
+
+    /// Whether another ping is worth its cost. The intervals double while the pong is owed.
+    fn wants_ping(&self, now: Duration) -> bool {
+        let (owed_for, last) = (self.owed_for(now), self.unanswered.back());
+        let interval = (owed_for / 2).min(LONGEST_PING_INTERVAL);
+        owed_for < BEHIND || last.is_none_or(|last| now >= *last + interval)
+    }
+
+    fn behind_from(&self) -> Option<Duration> {
+        let oldest = self.unanswered.front().map(|since| *since + BEHIND);
+        if self.last_delay? >= BEHIND { Some(Duration::ZERO) } else { oldest }
     }
 }
 
@@ -65,6 +95,8 @@ impl Links {
             pings: VecDeque::new(),
             quorum_round_trip: Duration::ZERO,
             usual_quorum_round_trip: Duration::ZERO,
+            lag: Duration::ZERO,
+            has_news: false,
             leader_send_time: Duration::ZERO,
             rated_at: env.now,
             next_ping: env.now,
@@ -103,6 +135,13 @@ impl Links {
         self.usual_quorum_round_trip
     }
 
+    /// How long a quorum takes to answer just now. A pong counts however late it is, and one that
+    /// is owed counts with the age that it had at the peer's last message. So this goes on growing
+    /// when the round trips can tell no more. Silence is left to the [outage](super::outage).
+    pub fn lag(&self) -> Duration {
+        self.lag
+    }
+
     /// The quorum round trip of a validator if it were the leader, unless it is unfit for that. A
     /// thin link has short round trips only while it is empty, and a leader's messages would fill it.
     pub fn round_trip_as_leader(&self, env: &Env, id: ValidatorId) -> Option<Duration> {
@@ -120,7 +159,7 @@ impl Links {
         self.leader_send_time = Duration::from_secs_f64(bytes / bytes_per_s).max(kept);
         let reported = self.links.get(env.me.index()).and_then(|it| it.report.get(env.me));
         if reported.is_some_and(|it| self.leader_send_time.min(RoundTrips::LONGEST) > it + THIN) {
-            self.next_ping = env.now;
+            (self.next_ping, self.has_news) = (env.now, true);
         }
     }
 
@@ -151,10 +190,15 @@ impl Links {
             && self.links.iter().filter(|link| link.answers(env.now)).count() >= env.thresholds.q
     }
 
-    /// Whether `peer` answers pings, and has missed no roll call.
+    /// Whether `peer` answers pings, and has missed no roll call. An overloaded validator would take
+    /// its own delays for the peer's, which is most likely as busy. So any message will do for it.
     pub fn is_present(&self, env: &Env, peer: ValidatorId) -> bool {
         let link = &self.links[peer.index()];
         let called = self.roll_call.as_ref().zip(link.round_trip);
+        if env.is_overloaded() {
+            let is_heard = called.is_some_and(|(it, _)| env.now < it.heard_at(peer) + 2 * SILENT);
+            return is_heard || link.answers(env.now);
+        }
         link.answers(env.now) && !called.is_some_and(|(it, time)| it.is_absent(env, peer, time))
     }
 
@@ -176,8 +220,16 @@ impl Links {
 
     /// Takes the leader that the next block waits for, and calls the roll if that is quiet.
     pub fn wait_for(&mut self, env: &mut Env, leader: Option<ValidatorId>) {
+        if leader.is_some() {
+            let delays = env.thresholds.validators().zip(&self.links).map(|(id, link)| {
+                let heard_at = self.roll_call.as_ref().map_or(env.now, |it| it.heard_at(id));
+                link.last_delay.max(Some(link.owed_for(heard_at)))
+            });
+            self.lag = nth(delays, env.thresholds.q).unwrap_or_default().min(LONGEST_LAG);
+        }
+        let leader = leader.filter(|it| *it != env.me && !env.is_overloaded());
         let Some(roll_call) = &mut self.roll_call else { return };
-        let awaited = leader.filter(|it| *it != env.me).map(|it| (it, &self.links[it.index()]));
+        let awaited = leader.map(|it| (it, &self.links[it.index()]));
         if roll_call.is_due(env, awaited.map(|(id, it)| (id, it.to_quorum.unwrap_or_default()))) {
             self.next_ping = env.now;
         }
@@ -200,22 +252,49 @@ impl Links {
         self.links[from.index()].report = report;
     }
 
-    pub fn on_pong(&mut self, env: &Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
-        let &(_, sent) = self.pings.iter().find(|ping| ping.0 == nonce)?;
-        let sample = env.now.saturating_sub(sent).min(LONGEST_DELAY);
-        let link = &mut self.links[from.index()];
-        // A shorter sample weighs more, because a queue that has drained leaves no trace.
-        link.round_trip = Some(match link.round_trip {
-            Some(old) if sample > old => (old * 3 + sample) / 4,
-            Some(old) => (old + sample * 3) / 4,
-            None => sample,
-        });
-        link.unanswered_since = None;
+    /// The pings that were under way may be lost, so the next is not put off.
+    pub fn on_connected(&mut self, env: &mut Env, peer: ValidatorId) {
+        let link = &mut self.links[peer.index()];
+        link.unanswered.truncate(1);
+        env.laggards.skipped.remove(peer);
+    }
+
+    pub fn on_pong(&mut self, env: &mut Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
+        let &(_, sent) = self.pings.iter().rfind(|ping| ping.0 == nonce)?;
+        let (link, sample) = (&mut self.links[from.index()], env.now.saturating_sub(sent));
+        if sample < LONGEST_DELAY {
+            // A shorter sample weighs more, because a queue that has drained leaves no trace.
+            link.round_trip = Some(match link.round_trip {
+                Some(old) if sample > old => (old * 3 + sample) / 4,
+                Some(old) if sample + BEHIND > old => (old + sample * 3) / 4,
+                _ => sample,
+            });
+        }
+        link.unanswered.retain(|it| *it > sent);
+        link.last_delay = Some(sample);
+        env.laggards.expect(from, link.behind_from());
         self.roll_call.iter_mut().for_each(|it| it.on_pong(from, sent));
         if let Some(round_trip) = nth(self.measured(env), env.thresholds.q) {
             self.quorum_round_trip = round_trip;
         }
-        Some(env.now.saturating_sub(sent))
+        Some(sample)
+    }
+
+    /// Whether a `peer` that repeats have left out is to be sent them, now that it has answered.
+    /// One that stays behind gets them too, but too seldom for its queue to grow by them.
+    pub fn has_caught_up(&mut self, env: &mut Env, peer: ValidatorId) -> bool {
+        let link = &mut self.links[peer.index()];
+        let rest = match env.is_overloaded() {
+            true => LONGEST_LAG,
+            false => link.last_delay.unwrap_or_default().min(LONGEST_LAG) * ROUND_TRIPS_PER_REPEAT,
+        };
+        let is_skipped = env.laggards.skipped.contains(peer);
+        let is_due = is_skipped && env.now >= link.up_to_date_at + rest;
+        if is_due || !is_skipped {
+            link.up_to_date_at = env.now;
+            env.laggards.skipped.remove(peer);
+        }
+        is_due
     }
 
     fn measured(&self, env: &Env) -> impl Iterator<Item = Option<Duration>> {
@@ -231,29 +310,47 @@ impl Links {
         }
     }
 
-    /// The nonce and the report of a ping to everybody, if one is due. Pings go on while there is
-    /// work, and for a little after. `fit` says whether this validator could lead.
-    pub fn ping(&mut self, env: &mut Env, busy: bool, fit: bool) -> Option<(u64, RoundTrips)> {
+    /// The receivers, the nonce and the report of a ping, if one is due. Pings go on while there is
+    /// work, and for a little after. Then they go only to those that repeats have left out. `fit`
+    /// says whether this validator could lead.
+    pub fn ping(
+        &mut self,
+        env: &mut Env,
+        busy: bool,
+        fit: bool,
+    ) -> Option<(ValidatorSet, u64, RoundTrips)> {
         if busy {
             self.busy_until = env.now + PING_WHILE_IDLE;
         }
-        (env.now < self.busy_until && env.reached(self.next_ping)).then_some(())?;
-        let interval = Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S;
-        self.next_ping = env.now + interval.max(SHORTEST_PING_INTERVAL);
+        let is_idle = env.now >= self.busy_until;
+        ((!is_idle || !env.laggards.skipped.is_empty()) && env.reached(self.next_ping))
+            .then_some(())?;
+        let least = if env.is_overloaded() { PING_INTERVAL } else { Duration::ZERO };
+        self.next_ping = env.now + ping_interval(env).max(least);
         env.wake_at(self.next_ping);
+        let has_news = std::mem::take(&mut self.has_news);
+        let is_due = |id: &ValidatorId| {
+            (!is_idle || env.laggards.skipped.contains(*id))
+                && (has_news || self.links[id.index()].wants_ping(env.now))
+        };
+        let peers = env.thresholds.validators().filter(|id| *id != env.me);
+        let to = Some(ValidatorSet::from_iter(peers.filter(is_due))).filter(|it| !it.is_empty())?;
 
         let mut times: Vec<_> = self.measured(env).collect();
         times[env.me.index()] = fit.then_some(self.leader_send_time);
         let (nonce, report) = (env.rng.random(), RoundTrips::from_iter(times));
         self.on_report(env.me, report.clone());
         self.weigh_reports(env);
-        self.pings.retain(|(_, sent)| env.now < *sent + LONGEST_DELAY);
+        self.pings.retain(|(_, sent)| env.now < *sent + 2 * LONGEST_LAG);
         self.pings.push_back((nonce, env.now));
-        self.roll_call.iter_mut().for_each(|it| it.on_ping(env));
-        for peer in env.thresholds.validators().filter(|peer| *peer != env.me) {
-            self.links[peer.index()].unanswered_since.get_or_insert(env.now);
+        self.roll_call.iter_mut().for_each(|it| it.on_ping(env, &to));
+        for peer in to.iter() {
+            let link = &mut self.links[peer.index()];
+            link.unanswered.truncate(MOST_UNANSWERED - 1);
+            link.unanswered.push_back(env.now);
+            env.laggards.expect(peer, link.behind_from());
         }
-        Some((nonce, report))
+        Some((to, nonce, report))
     }
 
     fn weigh_reports(&mut self, env: &Env) {

@@ -41,6 +41,7 @@ mod leader_election;
 mod links;
 mod offers;
 mod outage;
+mod overload;
 pub(crate) mod parameters;
 mod peer_selection;
 mod proof_sources;

@@ -87,10 +87,12 @@ impl Offers {
     }
 
     /// Whether another batch could leave at once.
-    pub fn has_room(&self, now: Duration, votes: &impl Votes) -> bool {
+    pub fn has_room(&self, env: &Env, votes: &impl Votes) -> bool {
         let uncertified = || self.batches.iter().filter(|it| votes.count(it.id).is_some());
-        let is_late = uncertified().any(|it| it.hedges > 0 || now >= it.due);
-        uncertified().count() < if is_late { MOST_WHILE_LATE } else { MOST_IN_FLIGHT }
+        let is_late = uncertified().any(|it| it.hedges > 0 || env.now >= it.due);
+        let strain = self.peers.strain(env);
+        let most = if is_late || strain > 1.0 { MOST_WHILE_LATE } else { MOST_IN_FLIGHT };
+        (uncertified().count() as f64) < most as f64 / strain
             && uncertified().all(|it| it.plan.needed.is_empty())
     }
 

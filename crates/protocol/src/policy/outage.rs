@@ -71,7 +71,7 @@ mod tests {
         let env =
             &mut Env::new(ValidatorId(0), Thresholds::of(4), Rules::for_size(4), Duration::ZERO, 0);
         let (mut links, mut outage) = (Links::new(env), Outage::default());
-        let (nonce, _) = links.ping(env, true, true).unwrap();
+        let (_, nonce, _) = links.ping(env, true, true).unwrap();
         (1..4).for_each(|peer| _ = links.on_pong(env, ValidatorId(peer), nonce));
         let mut waited_since = Duration::from_millis(1);
         for second in 1..20 {

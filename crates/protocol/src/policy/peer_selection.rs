@@ -19,6 +19,7 @@ use rand::RngExt;
 use tidelog_core::{BatchId, FullBlock, ValidatorId, ValidatorSet, chunk_size};
 
 use super::links::Links;
+use super::parameters::ordering::overload::EASY_QUEUE;
 use super::parameters::ordering::peer_selection::*;
 use crate::env::Env;
 
@@ -28,6 +29,8 @@ pub(super) struct PeerSelection {
     chunk_rate: f64,
     counted_at: Duration,
     planned_at: Duration,
+    /// How long offers wait at the voters that a quorum needs, and when that was measured.
+    queued: (Duration, Duration),
 }
 
 #[derive(Clone, Default)]
@@ -66,7 +69,13 @@ enum Fitness {
 impl PeerSelection {
     pub fn new(env: &Env) -> Self {
         let peers = vec![Peer::default(); env.thresholds.n];
-        Self { peers, chunk_rate: 0.0, counted_at: env.now, planned_at: env.now }
+        Self {
+            peers,
+            chunk_rate: 0.0,
+            counted_at: env.now,
+            planned_at: env.now,
+            queued: Default::default(),
+        }
     }
 
     pub fn on_downlinks(&mut self, downlinks: &[Option<f64>]) {
@@ -116,21 +125,40 @@ impl PeerSelection {
         roomy.count() >= env.thresholds.q
     }
 
-    /// The peers, best first.
-    fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
+    /// How many times too much work the voters have, going by how long offers wait for them.
+    pub fn strain(&self, env: &Env) -> f64 {
+        // A full link delays offers too, but fewer and larger ones would not help that.
+        if !env.is_overloaded() {
+            return 1.0;
+        }
+        let (wait, at) = self.queued;
+        let kept = (-(env.now - at).div_duration_f64(MEMORY)).exp();
+        (wait.div_duration_f64(EASY_QUEUE) * kept).max(1.0)
+    }
+
+    /// How much longer than a round trip the votes of each peer take.
+    pub fn measure_queues(&mut self, env: &Env, links: &Links) -> Vec<(Duration, ValidatorId)> {
         let passed = env.now - std::mem::replace(&mut self.planned_at, env.now);
-        let (me, mut delays, mut ranked) = (env.me, Vec::new(), Vec::new());
+        let (me, mut delays) = (env.me, Vec::new());
+        let kept = (-passed.div_duration_f64(MEMORY)).exp();
         for (id, peer) in env.thresholds.validators().zip(&mut self.peers).filter(|it| it.0 != me) {
             // An offer that is given up counts as a very late vote.
             while peer.unanswered.pop_front_if(|(_, at)| env.now >= *at + LOST).is_some() {
                 peer.delay = LOST;
             }
-            peer.delay = peer.delay.mul_f64((-passed.div_duration_f64(MEMORY)).exp());
+            peer.delay = peer.delay.mul_f64(kept);
             let waited = peer.unanswered.front().map_or(Duration::ZERO, |(_, at)| env.now - *at);
             delays.push((peer.delay.max(waited.saturating_sub(links.round_trip(id))), id));
         }
+        self.queued = (delays.select_nth_unstable(env.thresholds.q - 2).1.0, env.now);
+        delays
+    }
+
+    /// The peers, best first.
+    fn rank(&mut self, env: &mut Env, links: &Links) -> Vec<(Fitness, ValidatorId)> {
+        let (delays, mut ranked) = (self.measure_queues(env, links), Vec::new());
         // What delays nearly a quorum may be on this side, and is no reason to prefer a thin peer.
-        let common = delays.select_nth_unstable(env.thresholds.q - 2).1.0;
+        let (common, _) = self.queued;
         for (delay, id) in delays {
             let expected = links.round_trip(id) + delay;
             let lot = env.rng.random::<f64>() / self.room(id).powi(2);
@@ -233,10 +261,10 @@ mod tests {
     #[test]
     fn a_peer_that_delays_its_pongs_does_not_put_off_the_offers_to_others() {
         let ((mut env, mut links, peers), liar) = (owner(), ValidatorId(1));
-        let (nonce, _) = links.ping(&mut env, true, true).unwrap();
-        (2..10).for_each(|peer| _ = links.on_pong(&env, ValidatorId(peer), nonce));
+        let (_, nonce, _) = links.ping(&mut env, true, true).unwrap();
+        (2..10).for_each(|peer| _ = links.on_pong(&mut env, ValidatorId(peer), nonce));
         env.now += LOST;
-        links.on_pong(&env, liar, nonce);
+        links.on_pong(&mut env, liar, nonce);
         assert_eq!(peers.expected_delay(&links, liar), OVERDUE);
     }
 

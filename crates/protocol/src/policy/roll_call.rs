@@ -7,10 +7,17 @@
 
 use std::time::Duration;
 
-use tidelog_core::ValidatorId;
+use tidelog_core::{ValidatorId, ValidatorSet};
 
-use super::parameters::ordering::links::{ABSENT, QUIET, SHORTEST_PING_INTERVAL};
+use super::parameters::ordering::links::{
+    ABSENT, PINGS_PER_S, QUICK_ROLL_CALLS, QUIET, SHORTEST_PING_INTERVAL,
+};
 use crate::env::Env;
+
+/// The usual time between two pings.
+pub(super) fn ping_interval(env: &Env) -> Duration {
+    (Duration::from_secs(env.thresholds.n as u64) / PINGS_PER_S).max(SHORTEST_PING_INTERVAL)
+}
 
 pub(super) struct RollCall {
     peers: Vec<Peer>,
@@ -19,6 +26,8 @@ pub(super) struct RollCall {
     /// When the last ping left, and the last one that was brought forward.
     pinged_at: Duration,
     called_at: Duration,
+    /// When the roll calls so far would have been over at the usual interval between pings.
+    paid_at: Duration,
 }
 
 #[derive(Clone, Default)]
@@ -33,7 +42,7 @@ struct Peer {
 impl RollCall {
     pub fn new(env: &Env) -> Self {
         let peers = vec![Peer::default(); env.thresholds.n];
-        Self { peers, awaited: None, pinged_at: env.now, called_at: env.now }
+        Self { peers, awaited: None, pinged_at: env.now, called_at: env.now, paid_at: env.now }
     }
 
     pub fn on_epoch(&mut self, env: &Env) {
@@ -50,9 +59,9 @@ impl RollCall {
         self.peers[id.index()].heard_at
     }
 
-    pub fn on_ping(&mut self, env: &Env) {
+    pub fn on_ping(&mut self, env: &Env, to: &ValidatorSet) {
         self.pinged_at = env.now;
-        self.peers.iter_mut().for_each(|peer| _ = peer.called_at.get_or_insert(env.now));
+        to.iter().for_each(|id| _ = self.peers[id.index()].called_at.get_or_insert(env.now));
         self.on_heard(env, env.me);
         self.on_pong(env.me, env.now);
     }
@@ -69,10 +78,12 @@ impl RollCall {
         let Some((leader, round_trip)) = awaited else { return false };
         let (_, since) = *self.awaited.get_or_insert((leader, env.now));
         let due = since.max(self.peers[leader.index()].heard_at) + QUIET.max(round_trip * 5 / 4);
-        let is_due =
-            self.pinged_at < due && env.reached(due.max(self.called_at + SHORTEST_PING_INTERVAL));
+        let allowed = self.paid_at.saturating_sub(ping_interval(env) * (QUICK_ROLL_CALLS - 1));
+        let allowed = allowed.max(self.called_at + SHORTEST_PING_INTERVAL);
+        let is_due = self.pinged_at < due && env.reached(due.max(allowed));
         if is_due {
             self.called_at = env.now;
+            self.paid_at = self.paid_at.max(env.now) + ping_interval(env);
         }
         is_due
     }

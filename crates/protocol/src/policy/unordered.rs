@@ -6,13 +6,17 @@
 //!
 //! In a stall all certificates are late everywhere, and forwarding them would bury a leader whose
 //! link is in trouble. So a leader is sent only those that its proposal leaves out, and the oldest,
-//! which gives it a reason to propose.
+//! which gives it a reason to propose. A leader that is short of processor time leaves out many, and
+//! every validator would verify and send the same ones. So each sends only a few, drawn at random,
+//! and none of them to a leader that is behind (rule V8).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rand::seq::IteratorRandom;
 use tidelog_core::{BatchId, BlockNumber, FullBlock, Tip, ValidatorId, ValidatorSet};
 
+use super::parameters::ordering::views::MOST_FORWARDED;
 use crate::env::Env;
 
 pub(super) struct Unordered {
@@ -122,17 +126,23 @@ impl Unordered {
         leader: ValidatorId,
     ) -> ValidatorSet {
         let (late_after, mut oldest) = (self.late_after(timeout), self.waited_since());
-        let (has_proposed, mut due) = (self.proposers.contains(leader), ValidatorSet::default());
+        let is_asking = self.proposers.contains(leader) && !env.laggards.is_behind(leader, env.now);
         self.proposers.remove(leader);
-        for (id, lane) in env.thresholds.validators().zip(&mut self.lanes) {
+        let (mut due, mut left_out) = (ValidatorSet::default(), Vec::new());
+        for (id, lane) in env.thresholds.validators().zip(&self.lanes) {
             let Some(it) = lane.iter().find(|it| !it.is_known_to(leader)) else { continue };
             let is_oldest = oldest.take_if(|since| *since == it.since).is_some();
-            if (is_oldest && env.reached(it.since + late_after))
-                || (has_proposed && env.now >= it.since + late_after)
-            {
-                lane.iter_mut().for_each(|it| _ = it.forwarded_to.insert(leader));
+            if is_oldest && env.reached(it.since + late_after) {
                 due.insert(id);
+            } else if is_asking && env.now >= it.since + late_after {
+                left_out.push(id);
             }
+        }
+        if !left_out.is_empty() {
+            due.extend(left_out.into_iter().sample(&mut env.rng, MOST_FORWARDED));
+        }
+        for id in due.iter() {
+            self.lanes[id.index()].iter_mut().for_each(|it| _ = it.forwarded_to.insert(leader));
         }
         due
     }

@@ -11,6 +11,7 @@ use tidelog_core::{BlockNumber, View};
 
 use super::links::Links;
 use super::parameters::ordering::links::LONGEST_DELAY;
+use super::parameters::ordering::overload::STRETCH;
 use super::parameters::ordering::views::*;
 use super::tuning::{Tuning, duration};
 use crate::env::Env;
@@ -18,8 +19,8 @@ use crate::env::Env;
 pub(super) struct ViewTimer {
     configured_interval: Option<Duration>,
     configured_timeout: Option<Duration>,
-    /// When the next asynchronous view may start, and the next leader view.
-    next_start: [Duration; 2],
+    /// When it last proposed in an asynchronous view, and in a leader view.
+    proposed_at: [Option<Duration>; 2],
     debt: Duration,
     /// When the debt was brought up to date, and whether the order was overdue then.
     counted: (Duration, bool),
@@ -29,12 +30,17 @@ pub(super) struct ViewTimer {
     slowest: (Duration, Duration),
 }
 
+/// A block costs each voter as much as several batches, and pings do not show what it costs the leader.
+fn stretch(env: &Env) -> u32 {
+    if env.is_overloaded() { STRETCH } else { 1 }
+}
+
 impl ViewTimer {
     pub fn new(tuning: Tuning) -> Self {
         Self {
             configured_interval: duration(tuning.block_interval_ms),
             configured_timeout: duration(tuning.view_timeout_ms),
-            next_start: Default::default(),
+            proposed_at: Default::default(),
             debt: Duration::ZERO,
             counted: Default::default(),
             asynchronous: None,
@@ -42,28 +48,29 @@ impl ViewTimer {
         }
     }
 
-    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
-        env.reached(self.next_start[usize::from(env.rules.has_leader(view))])
-    }
-
     /// W instances should evenly span the time that each takes: two round trips, and some slack.
-    pub fn on_proposed(&mut self, env: &Env, links: &Links, view: View) {
+    pub fn may_start(&self, env: &mut Env, links: &Links, view: View) -> bool {
         let has_leader = env.rules.has_leader(view);
         let each = if has_leader { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
         let spread = links.quorum_round_trip() * 5 / 2 / u32::from(env.rules.window);
-        let interval = spread.max(each * env.thresholds.n as u32);
-        self.next_start[usize::from(has_leader)] =
-            env.now + self.configured_interval.unwrap_or(interval);
+        let interval = spread.max(each * env.thresholds.n as u32) * stretch(env);
+        let interval = self.configured_interval.unwrap_or(interval);
+        self.proposed_at[usize::from(has_leader)].is_none_or(|last| env.reached(last + interval))
+    }
+
+    pub fn on_proposed(&mut self, env: &Env, view: View) {
+        self.proposed_at[usize::from(env.rules.has_leader(view))] = Some(env.now);
     }
 
     /// A certificate takes a healthy leader three round trips to a quorum, after a wait for the next
     /// instance. Pings do not show slow disks or processors. But an asynchronous view does, and
     /// liars cannot draw one out, so a leader gets at least as long as those have lately taken.
     pub fn timeout(&self, env: &Env, links: &Links) -> Duration {
-        let round_trip = links.quorum_round_trip().max(links.usual_quorum_round_trip());
+        let round_trip =
+            links.quorum_round_trip().max(links.usual_quorum_round_trip()).max(links.lag());
         let slack =
             SLACK + self.configured_interval.unwrap_or(SLACK_EACH * env.thresholds.n as u32);
-        let usual = slack + 3 * round_trip;
+        let usual = (slack + 3 * round_trip) * stretch(env);
         self.configured_timeout.unwrap_or(usual.max(self.slowest_view(env)))
     }
 

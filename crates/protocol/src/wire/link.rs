@@ -21,6 +21,8 @@ pub enum LinkMessage {
     },
     /// I want these views left.
     Complaint(ComplaintReport),
+    /// I am short of processor time. This goes with my pings while it lasts (rule V8).
+    Overloaded,
 }
 
 /// What a validator says of its clock in answer to a ping (rules T4 and T5).

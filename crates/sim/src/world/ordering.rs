@@ -13,7 +13,7 @@ use tidelog_store::{Commit, Error};
 use super::host::{Host, Process};
 use super::mirror_wires::MirrorPayload;
 use super::{Turn, World};
-use crate::machines::{cost, costing};
+use crate::machines::{cost, cost_of, costing};
 use crate::network::{HostId, Packet, Payload};
 
 /// How often a commit is tried while the chunk store is full, and how many times in all.
@@ -48,9 +48,14 @@ impl World {
             return;
         };
         woken_at.get_or_insert(self.audit.clocks.true_time());
+        let reading = match &input {
+            Input::Message { message, .. } => cost_of(message, cost::RECEIVING),
+            Input::Busy(_) => Duration::ZERO,
+            _ => cost::RECEIVING,
+        };
         let ((), spent) = costing(|| orderer.handle(self.now - *started, input));
         if let Some(load) = self.network.loads.get_mut(&host) {
-            load.work(self.now, cost::RECEIVING + spent);
+            load.work(self.now, reading + spent);
         }
     }
 
@@ -67,6 +72,10 @@ impl World {
         let Some(load) = self.network.loads.get_mut(&host) else { return self.poll_now(host) };
         let is_free = load.busy_until <= self.now;
         if is_free {
+            if load.busy_until == self.now {
+                let busy_for = self.now - load.busy_since;
+                self.handle_input(host, Input::Busy(busy_for));
+            }
             while let Some(packet) =
                 self.network.loads.get_mut(&host).and_then(|it| it.next_message(self.now))
             {

@@ -37,8 +37,37 @@ pub mod links {
     pub const SMALLEST_REGION: usize = 16;
     /// Each relay costs every validator two messages a block.
     pub const MOST_RELAYS: usize = 6;
+    /// A peer that has owed a pong for this long is behind, and timers send it nothing but pings.
+    pub const BEHIND: Duration = ms(500);
+    /// It is pinged ever more rarely, but this often.
+    pub const LONGEST_PING_INTERVAL: Duration = ms(4000);
+    /// One that stays behind is sent its repeats once in so many of its round trips.
+    pub const ROUND_TRIPS_PER_REPEAT: u32 = 4;
+    /// So many roll calls may follow each other quickly. Then they are as rare as other pings.
+    pub const QUICK_ROLL_CALLS: u32 = 3;
+    /// The leaders' time grows with a quorum's pongs up to this, so that it ends on any network.
+    pub const LONGEST_LAG: Duration = ms(30_000);
     /// No round trip or queue is believed to be longer.
     pub const LONGEST_DELAY: Duration = ms(5000);
+}
+
+pub mod overload {
+    use super::{Duration, ms};
+
+    /// A validator that has had no idle moment for this long is overloaded.
+    pub const BUSY: Duration = ms(400);
+    /// It counts as that for this much longer.
+    pub const MEMORY: Duration = ms(2000);
+    /// It logs that no more often than this.
+    pub const LOG_INTERVAL: Duration = ms(60_000);
+    /// Meanwhile it pings no more often than this.
+    pub const PING_INTERVAL: Duration = ms(2000);
+    /// Blocks then come this many times as rarely, and leaders have this many times as long.
+    pub const STRETCH: u32 = 2;
+    /// A leader then waits this much longer for lock votes before it verifies its certificates.
+    pub const RESPITE: Duration = ms(700);
+    /// If offers then wait longer than this at a quorum's voters, batches become fewer and larger.
+    pub const EASY_QUEUE: Duration = ms(200);
 }
 
 pub mod senders {
@@ -179,6 +208,8 @@ pub mod views {
     /// For each validator, the least time between two blocks. Asynchronous views cost far more.
     pub const BLOCK_INTERVAL: Duration = Duration::from_micros(500);
     pub const ASYNCHRONOUS_BLOCK_INTERVAL: Duration = ms(8);
+    /// For each proposal, a validator forwards the certificates of this many lanes that it leaves out.
+    pub const MOST_FORWARDED: usize = 2;
     /// How long a failed leader is first passed over, and a slow asynchronous view remembered. For
     /// half as long after a failure, no better leader is looked for.
     pub const MEMORY: Duration = ms(10_000);
