@@ -81,3 +81,21 @@ impl<T> Turns<T> {
             .for_each(|line| line.retain(|it| *it != source));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_wait_for_control_messages_but_no_flood_of_those_stops_them_or_another_peers() {
+        let mut turns = Turns::default();
+        let sources = [(1, Channel::Chunks), (2, Channel::Control), (3, Channel::Control)];
+        for ((peer, channel), count) in sources.into_iter().zip([2, 100, 1]) {
+            (0..count).for_each(|_| turns.push((NodeId(peer), channel), peer));
+        }
+        let order = Vec::from_iter(std::iter::from_fn(|| turns.pop()));
+        let places = |peer| Vec::from_iter((0..order.len()).filter(|at| order[*at] == peer));
+        assert_eq!((places(3), places(1)), (vec![1], vec![16, 33]));
+        assert_eq!(order.len(), 103);
+    }
+}

@@ -43,7 +43,7 @@ async fn when_all_send_queues_together_are_full_only_a_long_one_is_reset() {
 }
 
 #[tokio::test]
-async fn a_flood_waits_outside_and_takes_turns_with_other_traffic() {
+async fn a_flood_of_chunks_waits_outside_and_a_vote_overtakes_it() {
     let tight = Limits { unprocessed_bytes: 12_000, ..GENEROUS };
     let (dialer, mut listener) = pair(GENEROUS, tight).await;
     let received = |channel| listener.mesh.traffic(channel).messages_received;
@@ -56,8 +56,8 @@ async fn a_flood_waits_outside_and_takes_turns_with_other_traffic() {
     until(|| received(Channel::Control) == 1).await;
     assert_eq!(received(Channel::Chunks), 10);
 
-    assert_eq!(next_message(&mut listener.ordering).await, chunk);
     assert_eq!(next_message(&mut listener.ordering).await, "vote");
+    assert_eq!(next_message(&mut listener.ordering).await, chunk);
     for _ in 1..1000 {
         assert_eq!(next_message(&mut listener.ordering).await, chunk);
     }
