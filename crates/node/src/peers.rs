@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use tidelog_core::{MAX_BATCH_BYTES, Rules, Thresholds, ValidatorId, Verifier};
 use tidelog_net::{Channel, Hello, Inboxes, Limits, Mesh, MeshConfig, PerChannel, Pin, Roster};
-use tidelog_protocol::wire::retrieval::largest_envelope;
+use tidelog_protocol::wire::retrieval::ENVELOPE_BYTES;
 use tidelog_protocol::wire::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, LedgerMessage};
 use tidelog_protocol::{
     ANSWER_BURST_BYTES, all_spare_batches, answer_bytes_per_s, most_batches_of_a_lane,
@@ -206,7 +206,7 @@ pub(crate) fn within_a_mirror(limits: PerChannel<Limits>) -> PerChannel<Limits> 
 /// Downloads are pulled by the receiver, whose credit sets their pace.
 fn bulk_limits(thresholds: Thresholds) -> Limits {
     Limits {
-        message_bytes: largest_envelope(thresholds),
+        message_bytes: ENVELOPE_BYTES,
         queued_bytes: 4 << 20,
         unprocessed_bytes: 2 << 20,
         bytes_per_second: LIARS_BULK_BYTES_PER_S / thresholds.f.max(1) as u64,

@@ -19,7 +19,7 @@ pub struct Health {
     pub thinned_below: Slot,
     /// The newest block that [`Store::owe_shares_up_to`](crate::Store::owe_shares_up_to) was given.
     pub owed_up_to: BlockNumber,
-    /// How long the whole log must be, to make up for its lost end and for lost legacy slots (rule H11).
+    /// How long the whole log must be, to make up for its lost end and to hold the legacy slots (rule H11).
     pub must_retrieve_below: Slot,
     /// If the whole log has lost its end, how long it may have been. Else zero.
     pub lost_up_to: Slot,

@@ -1,6 +1,6 @@
 //! The stores that hold what a validator owes to others, as those who check them see them.
 
-use tidelog_core::{Ack, Checkpoint, Header, Slot};
+use tidelog_core::{Header, Slot};
 
 use crate::{
     Blocks, Result, WholeLog,
@@ -10,9 +10,6 @@ use crate::{
     losses::Losses,
 };
 
-/// A checkpoint with q acks.
-pub type Release = (Checkpoint, Vec<Ack>);
-
 #[derive(Clone, Copy)]
 pub(crate) struct Holdings<'a> {
     pub files: &'a Files,
@@ -21,7 +18,6 @@ pub(crate) struct Holdings<'a> {
     pub chunks: &'a Chunks,
     pub log: &'a WholeLog,
     pub packs: &'a Packs,
-    pub acked_release: Option<&'a Release>,
 }
 
 impl Holdings<'_> {
@@ -34,16 +30,10 @@ impl Holdings<'_> {
             || self.packs.rely_on_spilled(slot, |it: &Stored| it.header == *header)?)
     }
 
-    /// It owes no share below this slot, since an earlier program has released this very disk from it, or the
-    /// slot is released and in the whole log.
+    /// It owes no share below this slot, since an earlier program has released this very disk from
+    /// it, or it is a [legacy](crate::legacy) slot in the whole log.
     pub fn excused_below(&self) -> Slot {
-        let released = self.losses.look(|lost| lost.within_limit(lost.released));
-        released.min(self.log.len()).max(self.own_release())
-    }
-
-    /// The longest release that an earlier program has written down anywhere on this disk.
-    pub fn own_release(&self) -> Slot {
-        let acked = self.acked_release.map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
-        acked.max(self.chunks.released()).max(self.packs.catalogue.heritage().released)
+        let (end, released) = self.losses.look(|lost| (lost.legacy_end, lost.released));
+        end.unwrap_or_default().min(self.log.len()).max(released)
     }
 }

@@ -1,108 +1,83 @@
 //! The slots from before releases ended (rule H11).
 //!
-//! Under 77a5a8b and 190bdfcc a voter could delete its chunks once q validators had signed a checkpoint.
-//! An unclean batch that was *released* in that way lasts only through the verdicts and recodings in the
-//! signers' whole logs. So a validator that may have been a signer gets that part of its whole log back after
-//! a loss, even if it only votes. In a cluster that never ran those programs, the numbers here are zero.
-//!
-//! Those numbers come from peers, and may be too high. So they never cancel a debt, but only let the slot in the whole
-//! log pay it, and they count for nothing from the first block that no earlier program can have made.
+//! Under 77a5a8b and 190bdfcc a voter could delete its chunks once q validators had signed a
+//! checkpoint. An unclean batch that was *released* in that way lasts only through the verdicts and
+//! recodings in whole logs. Nothing that all validators share says how far the releases went, so
+//! every slot that those programs can have ordered is a *legacy slot*. Each validator keeps these in
+//! its whole log, even if it only votes, and they stand for its shares. A cluster that was founded
+//! with signed batches has none.
 
-use tidelog_core::{FullBlock, Slot};
+use tidelog_core::{Ack, BlockNumber, Checkpoint, FullBlock, Slot};
 
-use crate::{Release, Result, Store, disk::Files, format::note, losses::Lost};
+use crate::{Result, Store, disk::Files, format::note};
 
 /// Where 190bdfcc kept the acks of its longest release.
 pub(crate) const RELEASE: &str = "release";
 
-/// Nothing writes that file any more. It only helps peers, so its loss is no damage.
-pub(crate) fn read_release(files: &Files) -> Result<Option<Release>> {
+/// How many slots that file says are released. The list of losses remembers that, so its loss is no damage.
+pub(crate) fn read_release(files: &Files) -> Result<Slot> {
     let file = files.read_whole(RELEASE)?.unwrap_or_default();
-    Ok(note::decode::<Option<Release>>(RELEASE, &file)?.0.flatten())
+    let release = note::decode::<Option<(Checkpoint, Vec<Ack>)>>(RELEASE, &file)?.0.flatten();
+    Ok(release.map_or(Slot(0), |(checkpoint, _)| checkpoint.slots))
+}
+
+/// Whether no earlier program can have made `full`. Then that holds for all later blocks too.
+fn is_recent(full: &FullBlock) -> bool {
+    full.block.accounts_root.is_some() || full.epoch() > 0
 }
 
 impl Store {
-    /// It has signed no release beyond this slot, and neither has any earlier disk of its. `None` until
-    /// ordering or its peers have shown that.
+    /// The first slot that is no legacy slot, once the blocks have shown it. It waits for no disk.
     pub fn legacy_end(&self) -> Option<Slot> {
-        self.losses.look(Lost::legacy_end)
+        self.losses.look(|lost| lost.legacy_end)
     }
 
-    /// The slot below which its legacy end will never be. Peers rely on that, so it is what the disk says.
-    pub fn confirmed_legacy_end(&self) -> Slot {
-        self.losses.saved_confirmed_end()
-    }
-
-    /// Keeps its legacy end from ever being below `slot`. It waits for no disk.
-    pub fn confirm_legacy_end(&self, slot: Slot) {
-        self.losses.strike(|lost| lost.confirmed_legacy_end = lost.confirmed_legacy_end.max(slot));
-    }
-
-    /// The longest prefix that it knows to be released.
+    /// The prefix from which an earlier program has released this very disk. It waits for no disk.
     pub fn released(&self) -> Slot {
         self.losses.look(|lost| lost.released)
     }
 
-    /// Looks for the first slot that no earlier program can have ordered, if the legacy end is beyond that. All
-    /// that a release has excused from there on is owed again. A block that is missing shows nothing yet.
-    pub(crate) fn find_legacy_limit(&self) -> Result<()> {
-        let is_recent = |slot| -> Result<bool> {
-            let is_recent = |it: &FullBlock| it.block.accounts_root.is_some() || it.epoch() > 0;
-            Ok(self.blocks().containing(slot)?.is_some_and(|it| is_recent(&it)))
-        };
-        let named = self.losses.look(|lost| lost.within_limit(lost.named_end()));
-        let end = named.min(self.blocks().newest()?.map_or(Slot(0), |it| it.block.end_slot()));
-        if end == Slot(0) || !is_recent(end.minus(1))? {
+    /// Looks for the first recent block. A block that is missing shows nothing yet.
+    pub(crate) fn find_legacy_end(&self) -> Result<()> {
+        if self.settings.me.is_mirror() || self.legacy_end().is_some() {
             return Ok(());
         }
-        let (mut low, mut limit) = (Slot(0), end.minus(1));
-        while low < limit {
-            let middle = Slot(low.0.midpoint(limit.0));
-            match is_recent(middle)? {
-                true => limit = middle,
-                false => low = middle.next(),
+        let Some(mut recent) = self.blocks().newest()?.filter(|it| is_recent(it)) else {
+            return Ok(());
+        };
+        let mut old = BlockNumber(0);
+        while old.next() < recent.block.number {
+            let middle = BlockNumber(old.0.midpoint(recent.block.number.0));
+            match self.blocks().get(middle)? {
+                Some(full) if is_recent(&full) => recent = full,
+                Some(_) => old = middle,
+                None => return Ok(()),
             }
         }
-        self.losses.strike(|lost| {
-            lost.shares.insert(limit.0..lost.within_limit(lost.released).min(lost.restoration.1).0);
-            lost.legacy_limit = Some(limit);
-        });
+        self.losses.strike(|lost| lost.legacy_end = Some(recent.block.first_slot));
         Ok(())
     }
 
-    /// Takes what its peers have shown: that no release goes beyond `end`, and that a prefix is `released`.
-    /// Nothing is deleted for either. It waits for no disk.
-    pub fn learn_legacy(&self, end: Option<Slot>, released: Slot) {
-        self.losses.strike(|lost| {
-            lost.legacy_end = end.or(lost.legacy_end);
-            lost.released = lost.released.max(released);
-        });
+    /// Takes the longest release that an earlier program has written down anywhere on this disk.
+    pub(crate) fn take_over_release(&self) -> Result<()> {
+        let noted = self.chunks.released().max(self.packs.catalogue.heritage().released);
+        let released = read_release(&self.files)?.max(noted);
+        self.losses.strike(|lost| lost.released = lost.released.max(released));
+        Ok(())
     }
 
-    /// The longest release that 190bdfcc has collected on this disk.
-    pub fn acked_release(&self) -> Option<&Release> {
-        self.acked_release.as_ref()
-    }
-
-    pub(crate) fn take_over_release(&self) {
-        self.learn_legacy(None, self.holdings().own_release());
-    }
-
-    /// Leaves the stores as 190bdfcc would have after this `release`, but for the packs that it would have
-    /// deleted. It is for tests, which must then open them again.
+    /// Leaves the stores as 190bdfcc would have after it had `released` so many slots, but for the
+    /// packs that it would have deleted. It is for tests, which must then open them again.
     #[cfg(feature = "memory-disk")]
-    pub fn imitate_190bdfcc(&self, release: Option<Release>) -> Result<()> {
-        let released = release.as_ref().map_or(Slot(0), |(checkpoint, _)| checkpoint.slots);
-        note::write(&self.files, RELEASE, &release)?;
+    pub fn imitate_190bdfcc(&self, released: Slot) -> Result<()> {
+        let checkpoint = Checkpoint { slots: released, root: tidelog_core::Digest::ZERO };
+        note::write(&self.files, RELEASE, &Some((checkpoint, Vec::<Ack>::new())))?;
         for _ in self.chunks.segments() {
             self.chunks.evict_oldest(self.blocks(), &self.packs, &self.reserve, |slot| {
                 Ok(slot < released)
             })?;
         }
-        self.losses.strike(|lost| {
-            (lost.restoration, lost.legacy_end, lost.released) = Default::default();
-            lost.confirmed_legacy_end = Slot(0);
-        });
+        self.losses.strike(|lost| (lost.restoration, lost.legacy_end) = Default::default());
         self.losses.save()
     }
 }

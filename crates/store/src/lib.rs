@@ -88,7 +88,6 @@ pub use format::Location;
 pub use fsck::{Inspection, fsck};
 pub use fsck_note::{FSCK_NOTE, withdraw_fsck_note};
 pub use health::Health;
-pub use holdings::Release;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use maintenance::Maintenance;
 pub use owner::Owner;

@@ -64,23 +64,21 @@ pub(crate) struct Lost {
     /// been put among the `shares`, in the same write.
     #[serde(deserialize_with = "default_if_absent")]
     pub restoration: (BlockNumber, Slot),
-    /// The two bounds of the [legacy](crate::legacy) slots.
+    /// Unused, like the other fields called former. Peers once negotiated the legacy slots.
     #[serde(deserialize_with = "default_if_absent")]
-    pub legacy_end: Option<Slot>,
+    former_end: Option<Slot>,
     #[serde(deserialize_with = "default_if_absent")]
-    pub released: Slot,
-    /// The legacy end is never below this slot, whatever `legacy_end` says.
+    former_released: Slot,
     #[serde(deserialize_with = "default_if_absent")]
-    pub confirmed_legacy_end: Slot,
+    former_confirmed_end: Slot,
     /// No block and no slot before these is missed, since the log [begins](crate::late_start) there.
     #[serde(deserialize_with = "default_if_absent")]
     pub log_start: (BlockNumber, Slot),
     /// No loss: the codes of all slots, once they differ (rule H12). A start needs them to tell a chunk from damage.
     #[serde(deserialize_with = "default_if_absent")]
     sizes: Option<Sizes>,
-    /// The blocks show that no slot from this one on is a legacy slot, whatever the bounds above say.
     #[serde(deserialize_with = "default_if_absent")]
-    pub legacy_limit: Option<Slot>,
+    former_limit: Option<Slot>,
     /// No loss: the edition of the [catalogue](crate::archive::catalogue) that lists all shares that were taken off this list.
     #[serde(deserialize_with = "default_if_absent")]
     pub edition: u64,
@@ -88,30 +86,18 @@ pub(crate) struct Lost {
     /// read all of it.
     #[serde(deserialize_with = "default_if_absent")]
     pub suspects: Option<Runs>,
+    /// No loss: where the [legacy](crate::legacy) slots end, once the blocks have shown it.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub legacy_end: Option<Slot>,
+    /// No loss: an earlier program has released this very disk from the slots below.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub released: Slot,
 }
 
-/// The bounds of the [legacy](crate::legacy) slots.
 impl Lost {
-    pub fn legacy_end(&self) -> Option<Slot> {
-        self.legacy_end.map(|end| end.max(self.confirmed_legacy_end))
-    }
-
-    pub fn named_end(&self) -> Slot {
-        self.legacy_end().unwrap_or_default().max(self.released)
-    }
-
-    pub fn within_limit(&self, slot: Slot) -> Slot {
-        self.legacy_limit.map_or(slot, |limit| limit.min(slot))
-    }
-
-    /// How long the whole log must be, to make up for its own lost end and for lost legacy slots. Those include
-    /// the released slots whose shares are owed, since nobody may have their chunks any more.
+    /// How long the whole log must be, to make up for its own lost end and to hold the legacy slots.
     pub fn must_retrieve_below(&self) -> Slot {
-        let released = self.within_limit(self.released);
-        let owed = self.shares.iter().rfind(|run| run.start < released.0);
-        let owed_end = Slot(owed.map_or(0, |run| run.end)).min(released);
-        let lost_end = self.named_end().min(self.restoration.1);
-        self.within_limit(lost_end.max(owed_end)).max(self.log_end)
+        self.legacy_end.unwrap_or_default().max(self.log_end)
     }
 }
 
@@ -128,8 +114,6 @@ struct Known {
     news: u64,
     /// How many [`Loss::Chunks`] there have been since the opening, or were listed then.
     chunk_losses: u64,
-    /// The confirmed legacy end that the file has.
-    saved_confirmed_end: Slot,
 }
 
 impl Losses {
@@ -145,7 +129,7 @@ impl Losses {
         let damaged = lost.chunks.iter().filter(|path| !path.ends_with("manifest"));
         damaged.for_each(|path| files.report_damage(path));
         let chunk_losses = lost.chunks.is_some().into();
-        let known = Known { chunk_losses, news: 0, saved_confirmed_end: Slot(0), lost };
+        let known = Known { chunk_losses, news: 0, lost };
         let losses = Self { files: files.clone(), known: known.into(), saved: Mutex::default() };
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         losses.save()?;
@@ -241,7 +225,6 @@ impl Losses {
         if saved.as_ref() != Some(&lost) {
             *saved = None;
             note::write(&self.files, PATH, &lost)?;
-            self.known.lock().saved_confirmed_end = lost.confirmed_legacy_end;
             *saved = Some(lost);
         }
         Ok(())
@@ -284,11 +267,6 @@ impl Losses {
         if known.news == news {
             (known.lost.unknown, known.lost.suspects) = (false, None);
         }
-    }
-
-    /// The confirmed legacy end that a crash would leave. It waits for no disk.
-    pub fn saved_confirmed_end(&self) -> Slot {
-        self.known.lock().saved_confirmed_end
     }
 
     pub fn chunk_losses(&self) -> u64 {

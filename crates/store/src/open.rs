@@ -17,9 +17,7 @@ use crate::{
     evidence::Evidence,
     foreign::own_frames,
     format::Manifest,
-    fsck_note,
-    legacy::read_release,
-    log,
+    fsck_note, log,
     losses::{Loss, Losses},
     openings::mend_marks,
     reserve::Reserve,
@@ -58,7 +56,6 @@ impl Store {
             chunks,
             blocks,
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
-            acked_release: read_release(&files)?,
             losses,
             files,
             settings,
@@ -74,7 +71,6 @@ impl Store {
             room: AtomicU64::default(),
             restoring: Restoring::default(),
             is_vote_only: AtomicBool::default(),
-            first_length: Slot(0),
             evidence,
         };
         // Only a start strikes the lost end, since a caller may have seen less of the log than is back.
@@ -85,9 +81,8 @@ impl Store {
         let found = store.reopen()?;
         store.log.settle_end(|| store.ordered_end())?;
         store.packs.catalogue.require_edition(store.chunks.needed_edition())?;
-        store.first_length = store.log.len().max(store.losses.look(|lost| lost.log_end));
         store.keep_first_slot()?;
-        store.take_over_release();
+        store.take_over_release()?;
         store.owe_unlisted_chunks()?;
         if store.files.has_damage(&Manifest::<()>::path(log::FOLDER)) {
             // Slots may then pass for archived that never were.

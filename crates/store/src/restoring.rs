@@ -80,7 +80,7 @@ impl Store {
     pub(crate) fn review_owed_shares(&self) -> Result<bool> {
         // This comes first, since the log can grow over blocks that the search has found missing.
         let retrieved = self.log().len();
-        self.find_legacy_limit()?;
+        self.find_legacy_end()?;
         let excused = self.holdings().excused_below().min(retrieved);
         self.losses.strike(|lost| lost.shares.remove(0..excused.0));
         let mut to_fetch = self.losses.look(|lost| lost.shares.clone());

@@ -19,7 +19,7 @@ use crate::{
     chunks::Chunks,
     disk::Files,
     evidence::{Accused, Evidence},
-    holdings::{Holdings, Release},
+    holdings::Holdings,
     losses::{Losses, Lost},
     reserve::Reserve,
     safety::{Safety, sums},
@@ -54,25 +54,14 @@ pub struct Store {
     /// The free bytes of the disk at the last look.
     pub(crate) room: AtomicU64,
     pub(crate) restoring: Restoring,
-    pub(crate) acked_release: Option<Release>,
     pub(crate) is_vote_only: AtomicBool,
-    /// How long the whole log was, or had ever been, at the opening.
-    pub(crate) first_length: Slot,
     pub(crate) evidence: Evidence,
 }
 
 impl Store {
     pub(crate) fn holdings(&self) -> Holdings<'_> {
-        let Self { files, losses, blocks, chunks, log, packs, acked_release, .. } = self;
-        Holdings {
-            files,
-            losses,
-            blocks,
-            chunks,
-            log,
-            packs,
-            acked_release: acked_release.as_ref(),
-        }
+        let Self { files, losses, blocks, chunks, log, packs, .. } = self;
+        Holdings { files, losses, blocks, chunks, log, packs }
     }
 
     /// Where the slots end that it has ever known to be ordered, unless its newest block is lost. Without its
@@ -283,7 +272,6 @@ impl Store {
                 lost.restoration = (block, end);
                 lost.shares.insert(0..end.0);
             }
-            lost.legacy_end.get_or_insert(self.first_length.max(end));
         });
     }
 

@@ -14,12 +14,10 @@ use tidelog_core::{
     BlockNumber, CheckpointProof, Chunk, Digest, Encoding, FullBlock, Header, Leaf, Peer, Slot,
     Thresholds, ValidatorId, chunk_size, codec, merkle,
 };
-use tidelog_protocol::retrieval::{
-    Certified, Entry, Event, Evidence, Fetched, Outcome, Storage, Task,
-};
+use tidelog_protocol::retrieval::{Certified, Entry, Evidence, Fetched, Outcome, Storage, Task};
 use tidelog_protocol::wire::dealing::Ordered;
 use tidelog_protocol::wire::retrieval::{
-    Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Legacy, Question, Recoded, share_weight,
+    Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Accused, Held, Judged, LogEntry, Store};
@@ -172,14 +170,6 @@ impl LogStores {
                 let is_complete = found.iter().all(Option::is_some);
                 Outcome::FoundBare(found.into_iter().flatten().flatten().collect(), is_complete)
             }
-        }
-    }
-
-    /// Tells the stores what they need to know of `event`. It waits for no disk.
-    pub fn note(&self, event: &Event) {
-        if let Event::Legacy(Legacy { end, confirmed, released }) = event {
-            self.store.confirm_legacy_end(*confirmed);
-            self.store.learn_legacy(*end, *released);
         }
     }
 
@@ -486,15 +476,6 @@ impl Storage for LogStores {
         // A lost archive is repaired through the disk, which may hold only a small part of it.
         let log = self.store.log();
         log.first_damaged().filter(|_| log.has_room())
-    }
-
-    fn legacy(&self) -> Legacy {
-        let (end, confirmed) = (self.store.legacy_end(), self.store.confirmed_legacy_end());
-        Legacy { end, confirmed, released: self.store.released() }
-    }
-
-    fn acked_release(&self) -> Option<Certified> {
-        self.store.acked_release().cloned().map(|(checkpoint, acks)| Certified { checkpoint, acks })
     }
 
     fn wanted_shares(&self) -> Vec<(Slot, Header)> {

@@ -190,7 +190,7 @@ impl Shared {
             Event::Certified(certified) => state.certified = Some(Arc::new(certified)),
             Event::Proved(proof) => _ = state.proofs.put(proof.leaf.slot, proof),
             Event::Unheld(slots) => return state.unheld_slots = slots,
-            Event::Legacy(_) | Event::Coordinator(_) => return,
+            Event::Coordinator(_) => return,
         }
         self.news.send_replace(());
     }

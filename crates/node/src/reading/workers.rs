@@ -84,7 +84,6 @@ impl Host for Workers {
     }
 
     fn publish(&self, event: Event) {
-        self.stores.note(&event);
         self.shared.publish(event);
     }
 

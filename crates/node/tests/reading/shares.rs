@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use tidelog_core::{BlockNumber, Slot, ValidatorId};
+use tidelog_core::{BlockNumber, Protocol, Slot, ValidatorId};
 use tidelog_protocol::retrieval::Input;
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
 
@@ -43,7 +43,6 @@ fn restore(cluster: &mut Cluster, index: usize) {
 #[track_caller]
 fn replace_disk(cluster: &mut Cluster, index: usize) {
     cluster[index].wipe();
-    cluster[index].store().learn_legacy(Some(Slot(0)), Slot(0));
     restore(cluster, index);
 }
 
@@ -110,8 +109,9 @@ fn a_validator_is_rid_of_what_its_peers_have_released_while_f_are_down() {
         cluster[index].manner = Manner::Lying(withhold_unclean_chunks);
     }
     cluster[0].manner = Manner::Away;
+    cluster.protocol = Protocol::SIGNED;
     restore(cluster.grow(2, 3000), 3);
-    assert_eq!(cluster[3].store().released(), end);
+    assert_eq!(cluster[3].store().legacy_end(), Some(end));
 }
 
 /// A read without checkpoints waits for the evidence of each thinned unclean batch in turn, and after a

@@ -9,7 +9,7 @@
 //! | `requests` | puts answers together from their parts, within a bound |
 //! | `holdings`, `chunks` | verify chunks and count verdicts, until there are enough |
 //! | `buffer`, `judge` | take each slot from its header to a durable entry |
-//! | `restoring`, `share`, `legacy` | check the shares that this validator has lost, and tell which slots need more than a share |
+//! | `restoring`, `share` | check the shares that this validator has lost |
 //! | `backfill` | checks the blocks that this validator skipped or lost, along their hash chain |
 //! | `signer`, `checkpoints`, `proofs` | sign checkpoints, collect acks, and prove slots with them |
 //! | `serving` | bounds what each peer can make this validator do |
@@ -26,7 +26,6 @@ mod chunks;
 mod holdings;
 mod intervals;
 mod judge;
-mod legacy;
 mod notices;
 mod prefetched;
 mod proofs;
@@ -51,7 +50,6 @@ pub(crate) use self::holdings::Holdings;
 pub(crate) use self::intervals::Intervals;
 pub(crate) use self::judge::Failure;
 pub use self::judge::{Entry, Evidence, Gathered, Judgement};
-pub(crate) use self::legacy::LegacyBounds;
 pub(crate) use self::notices::Notices;
 pub(crate) use self::prefetched::Prefetched;
 pub(crate) use self::proofs::Proofs;

@@ -13,7 +13,7 @@ use super::judge::{Entry, Gathered, Judgement};
 use super::share::Fetched;
 use super::ticket::Ticket;
 use crate::wire::dealing::{Ordered, Progress, Standing};
-use crate::wire::retrieval::{Answer, Envelope, Holding, Legacy, Message, Question};
+use crate::wire::retrieval::{Answer, Envelope, Holding, Message, Question};
 
 /// Something that happened.
 #[derive(Clone, Debug)]
@@ -196,15 +196,13 @@ pub enum Event {
     Certified(Certified),
     /// A peer has shown the leaf of a slot that no [`Event::Certified`] covers yet.
     Proved(CheckpointProof),
-    /// The peers have shown these bounds of the legacy slots, which are to replace [`Storage::legacy`].
-    Legacy(Legacy),
     /// A shard's coordinator has come this far.
     Coordinator(Progress),
     /// At a coordinator, so many retrieved slots may be held by no shard, as far as it has looked.
     Unheld(u64),
 }
 
-/// A checkpoint with f + 1 verified acks, or with q for a release.
+/// A checkpoint with f + 1 verified acks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certified {
     /// The checkpoint.
@@ -235,16 +233,6 @@ pub trait Storage {
 
     /// The oldest run of retrieved slots that is known to be damaged, if there is room to repair it.
     fn first_damaged(&self) -> Option<Range<Slot>>;
-
-    /// What the stores know of the slots from before releases ended (rule H11).
-    fn legacy(&self) -> Legacy {
-        Legacy::default()
-    }
-
-    /// The longest release that 190bdfcc has collected on this disk.
-    fn acked_release(&self) -> Option<Certified> {
-        None
-    }
 
     /// Some of the slots whose shares are lost, with their headers (rule S7).
     fn wanted_shares(&self) -> Vec<(Slot, Header)> {

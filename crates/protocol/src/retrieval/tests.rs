@@ -4,7 +4,6 @@ mod backfill;
 mod checkpoints;
 mod holdings;
 mod judge;
-mod legacy;
 mod requests;
 mod restoring;
 

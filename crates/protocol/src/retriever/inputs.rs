@@ -2,13 +2,11 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Peer, ValidatorId};
+use tidelog_core::Peer;
 
 use super::state::Retriever;
 use crate::policy::retrieval::Reply;
-use crate::retrieval::{
-    Certified, Failed, Failure, Input, LegacyBounds, Outcome, Received, Ticket,
-};
+use crate::retrieval::{Failed, Failure, Input, Outcome, Received, Ticket};
 use crate::wire::dealing::Report;
 use crate::wire::retrieval::Message;
 
@@ -19,9 +17,6 @@ impl Retriever {
     pub(super) fn handle_input(&mut self, now: Duration, input: Input) {
         match input {
             Input::Message { from, envelope } if self.is_peer(from) => {
-                if let Some((legacy, seat)) = self.legacy_with(from) {
-                    legacy.handle_claim(seat, envelope.legacy, envelope.whole.end);
-                }
                 self.policy.handle_progress(from, envelope.whole);
                 self.handle_message(now, from, envelope.message);
             }
@@ -29,9 +24,6 @@ impl Retriever {
                 self.policy.handle_connected(now, peer);
                 self.act();
                 self.serving.cancel(peer, |_| true, &mut self.step);
-                if let Some((legacy, seat)) = self.legacy_with(peer) {
-                    legacy.handle_connected(seat);
-                }
                 self.step.send(peer, Message::Progress);
                 if let (Some(dealer), Peer::Mirror(shard)) = (&mut self.dealer, peer) {
                     dealer.handle_connected(shard);
@@ -68,7 +60,6 @@ impl Retriever {
             }
             Input::NewHolders(seats) => {
                 for seat in seats.iter() {
-                    self.duties.iter_mut().for_each(|it| it.legacy.forget_words_of(seat));
                     self.buffer.forget_words_of(seat);
                     self.backfill.forget_words_of(seat);
                 }
@@ -104,11 +95,6 @@ impl Retriever {
 
     fn is_peer(&self, id: Peer) -> bool {
         id != self.me && id.seat().is_none_or(|seat| self.thresholds.contains(seat))
-    }
-
-    /// The legacy slots are a matter between validators.
-    fn legacy_with(&mut self, peer: Peer) -> Option<(&mut LegacyBounds, ValidatorId)> {
-        Some((&mut self.duties.as_mut()?.legacy, peer.seat()?))
     }
 
     pub(super) fn handle_message(&mut self, now: Duration, from: Peer, message: Message) {
@@ -154,11 +140,6 @@ impl Retriever {
             Message::Reports(reports) => {
                 if let Peer::Mirror(shard) = from {
                     self.handle_reports(now, shard, reports);
-                }
-            }
-            Message::Released(checkpoint, acks) => {
-                if let Some((legacy, seat)) = self.legacy_with(from) {
-                    legacy.handle_release(seat, Certified { checkpoint, acks });
                 }
             }
             Message::WantAck { slots, oldest } => {

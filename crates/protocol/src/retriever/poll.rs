@@ -25,7 +25,6 @@ impl Retriever {
             }
         }
         self.poll_recalls(now, storage);
-        self.poll_first_legacy_ends(storage);
         self.poll_shares(now, storage);
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
@@ -39,8 +38,7 @@ impl Retriever {
         // A mirror's archive has its batches whole too.
         let first = if self.me.is_mirror() { storage.first_slot() } else { storage.first_whole() };
         let end = if self.dealer.is_some() { first } else { self.buffer.retrieved() };
-        let (whole, legacy) = (first..end, storage.legacy());
-        let address = |it: &mut Envelope| (it.whole, it.legacy) = (whole.clone(), legacy);
+        let address = |it: &mut Envelope| it.whole = first..end;
         for (to, envelope) in &mut self.step.sends {
             debug_assert_ne!(*to, self.me, "messages to itself never leave a validator");
             address(envelope);
@@ -129,7 +127,7 @@ impl Retriever {
     fn poll_recalls(&mut self, now: Duration, storage: &dyn Storage) {
         if now >= self.inspect_at {
             self.inspect_at = now + INSPECTION;
-            self.announce_progress(storage);
+            self.announce_progress();
             self.renew_notices(now);
             let retrieved = storage.first_slot()..self.buffer.retrieved();
             self.step
@@ -161,19 +159,10 @@ impl Retriever {
     }
 
     fn inspect_duties(&mut self, now: Duration, storage: &dyn Storage) {
-        let Some(Duties { restoring, legacy, .. }) = &mut self.duties else { return };
-        legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
+        let Some(Duties { restoring, .. }) = &mut self.duties else { return };
         let unwanted = restoring.want(storage.wanted_shares());
         self.policy.want_shares(restoring.wanted());
         unwanted.into_iter().for_each(|slot| self.cancel_share(now, slot));
-    }
-
-    fn poll_first_legacy_ends(&mut self, storage: &dyn Storage) {
-        if let Some(Duties { legacy, .. }) = &mut self.duties
-            && legacy.is_due()
-        {
-            legacy.poll(self.buffer.retrieved(), storage, &mut self.step);
-        }
     }
 
     /// Between inspections it only moves forward, so a repair that fails or is undone cannot spin.
@@ -216,8 +205,8 @@ impl Retriever {
     }
 
     /// Peers that have not asked it for anything learn in this way what its envelopes say.
-    fn announce_progress(&mut self, storage: &dyn Storage) {
-        let progress = (self.buffer.retrieved(), storage.legacy());
+    fn announce_progress(&mut self) {
+        let progress = self.buffer.retrieved();
         if mem::replace(&mut self.announced, progress) != progress {
             self.policy.peers().for_each(|peer| self.step.send(peer, Message::Progress));
         }

@@ -10,18 +10,17 @@ use tidelog_core::{NodeId, Peer, Quota, Signer, Sizes, Slot, Thresholds, Verifie
 use crate::policy::parameters::retrieval::{prefetch, schedule, search};
 use crate::policy::retrieval::{Action, Dealer, RetrievalPolicy};
 use crate::retrieval::{
-    Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals,
-    LegacyBounds, Notices, Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
+    Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Notices,
+    Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
 };
 use crate::wire::Channel;
 use crate::wire::dealing::Report;
-use crate::wire::retrieval::{Legacy, Message};
+use crate::wire::retrieval::Message;
 
 /// What a validator does, and a mirror does not.
 pub(super) struct Duties {
     pub signer: CheckpointSigner,
     pub restoring: Restoring,
-    pub legacy: LegacyBounds,
     pub notices: Notices,
 }
 
@@ -59,8 +58,8 @@ pub struct Retriever {
     /// Damage before this slot has had its turn, and waits for the next inspection.
     pub(super) repair_from: Slot,
     pub(super) inspect_at: Duration,
-    /// How far all peers have been told that it has retrieved, and what of the legacy slots.
-    pub(super) announced: (Slot, Legacy),
+    /// How far all peers have been told that it has retrieved.
+    pub(super) announced: Slot,
     pub(super) step: Step,
     pub(super) deadline: Duration,
 }
@@ -72,7 +71,6 @@ impl Retriever {
         let duties = Duties {
             signer: CheckpointSigner::new(signer),
             restoring: Restoring::new(me, verifier.sizes().clone()),
-            legacy: LegacyBounds::new(me, verifier.clone()),
             notices: Notices::new(prefetch::NOTICE_GAP),
         };
         Self::with(verifier, me.into(), Some(duties), retrieved)
@@ -146,7 +144,6 @@ impl Retriever {
         self.shards = old.shards;
         if let Some((duties, me)) = self.duties.as_mut().zip(self.me.seat()) {
             duties.restoring = Restoring::new(me, self.sizes.clone());
-            duties.legacy.thresholds = self.thresholds;
         }
     }
 

@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{
-    Ack, BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Hasher, Header, Leaf, Recoding,
-    Signature, Slot, Thresholds, ValidatorId, chunk_size, codec,
+    BlockNumber, Checkpoint, Chunk, Digest, FullBlock, Hasher, Header, Leaf, Recoding, Signature,
+    Slot, Thresholds, ValidatorId, chunk_size, codec,
 };
 
 pub use super::batch_name::BatchName;
@@ -35,40 +35,23 @@ pub const PREFETCH_BYTES: usize = 256 << 20;
 pub const PREFETCH_TIME: Duration = Duration::from_secs(10);
 /// What the encoding of a [`Holding`] adds to its contents.
 const HOLDING_BYTES: usize = 9;
-/// Each validator gives one ack.
-const MOST_ACKS: usize = *Thresholds::SIZES.end();
 
-/// No honest validator sends a larger [`Envelope`]. Only the acks of a release can outweigh a part.
-pub fn largest_envelope(thresholds: Thresholds) -> usize {
-    PART_BYTES + PART_BYTES.max(thresholds.q * size_of::<Ack>())
-}
+/// No honest validator sends a larger [`Envelope`].
+pub const ENVELOPE_BYTES: usize = 2 * PART_BYTES;
 
 /// One message as it goes on the wire.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Envelope {
     /// The slots whose batches the sender has whole.
     pub whole: Range<Slot>,
-    /// What the sender knows of the slots from before releases ended.
-    pub legacy: Legacy,
     /// The content.
     pub message: Message,
 }
 
 impl From<Message> for Envelope {
     fn from(message: Message) -> Self {
-        Self { whole: Range::default(), legacy: Legacy::default(), message }
+        Self { whole: Range::default(), message }
     }
-}
-
-/// The bounds of the slots that earlier programs may have released (rule H11).
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Legacy {
-    /// No release that this validator has signed goes beyond this slot, if it can tell.
-    pub end: Option<Slot>,
-    /// Its `end` will never be below this slot.
-    pub confirmed: Slot,
-    /// The slots below are released.
-    pub released: Slot,
 }
 
 /// All that one validator's retrieval says to another's.
@@ -91,8 +74,6 @@ pub enum Message {
     },
     /// The sender's checkpoint ack.
     Ack(Checkpoint, Signature),
-    /// The q acks of a release that 190bdfcc collected, for a peer that knows only a shorter one (rule H11).
-    Released(Checkpoint, #[serde(deserialize_with = "codec::at_most::<MOST_ACKS, _, _>")] Vec<Ack>),
     /// A mirror asks for notices, for a [while](NOTICE_LEASE).
     WantNotices,
     /// The sender has just stored its chunks of these batches (rule U4).
@@ -345,19 +326,4 @@ pub(crate) fn unclean_overhead(thresholds: Thresholds) -> usize {
 /// The most bytes of either path of a chunk.
 pub(crate) fn path_bytes(thresholds: Thresholds) -> usize {
     thresholds.n.next_power_of_two().ilog2() as usize * size_of::<Digest>()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_release_fits_an_envelope_in_the_largest_cluster() {
-        let thresholds = Thresholds::of(MOST_ACKS);
-        let signature = codec::decode(&[7; size_of::<Signature>()]).unwrap();
-        let acks = thresholds.validators().map(|signer| Ack { signer, signature, epoch: 0 });
-        let checkpoint = Checkpoint { slots: Slot(u64::MAX), root: Digest::ZERO };
-        let release = Message::Released(checkpoint, acks.skip(thresholds.f).collect());
-        assert!(codec::encode(&Envelope::from(release)).len() <= largest_envelope(thresholds));
-    }
 }

@@ -124,13 +124,7 @@ pub(super) fn earlier_release(shape: &Shape, rng: &mut ChaCha8Rng) -> EarlierRel
     let signers = Vec::from_iter(signers.map(|id| id.0));
     let honest = thresholds.validators().filter(|id| !shape.liars.contains(id)).map(|id| id.0);
     let count = one_of(rng, [1, thresholds.f, thresholds.f + 2, shape.n, shape.n]);
-    // A release that few know of, and only with the liars' acks, cannot be shown without those (rule H11).
-    let needs_acks = signers.len() - shape.liars.len() < thresholds.q && count < thresholds.f + 2;
-    EarlierRelease {
-        signers,
-        released: honest.sample(rng, count),
-        keeps_acks: needs_acks || rng.random(),
-    }
+    EarlierRelease { signers, released: honest.sample(rng, count) }
 }
 
 fn with_small_stores(mut shape: Shape, rng: &mut ChaCha8Rng) -> Shape {

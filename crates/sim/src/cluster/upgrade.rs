@@ -1,7 +1,7 @@
 //! The cut-over to protocol 5, and the upgrade from the programs that released chunks (rule H11).
 
-use tidelog_core::{Ack, Checkpoint, Protocol, Slot};
-use tidelog_store::{Disk, Release};
+use tidelog_core::{Protocol, Slot};
+use tidelog_store::Disk;
 
 use super::Cluster;
 
@@ -12,8 +12,6 @@ pub struct EarlierRelease {
     pub signers: Vec<u16>,
     /// The validators that have heard of it, and have deleted their chunks.
     pub released: Vec<u16>,
-    /// Whether those have kept the acks, as 190bdfcc did and 77a5a8b did not.
-    pub keeps_acks: bool,
 }
 
 impl Cluster {
@@ -31,40 +29,29 @@ impl Cluster {
     /// Takes all that has happened so far to have happened under an earlier program, leaves the disks as
     /// that would have, and restarts the running validators. Returns the length of the `release`.
     pub fn upgrade_after(&mut self, release: &EarlierRelease) -> Slot {
-        let (checkpoint, acks) = self.sign_release(&release.signers);
+        let slots = self.longest_release(&release.signers);
         for id in &release.signers {
-            self.host_mut(*id).holding.signed = checkpoint.slots;
+            self.host_mut(*id).holding.signed = slots;
         }
-        let acks = if release.keeps_acks { acks } else { Vec::new() };
         let all = 0..self.world.hosts.len() as u16;
         let running = Vec::from_iter(all.clone().filter(|id| self.host(*id).switched_on));
         for id in all {
-            let own = release.released.contains(&id).then(|| (checkpoint, acks.clone()));
-            let released = own.as_ref().map_or(Slot(0), |_| checkpoint.slots);
-            self.start(id).stores(id).store().imitate_190bdfcc(own).expect("its disk works");
+            let released = if release.released.contains(&id) { slots } else { Slot(0) };
+            self.start(id).stores(id).store().imitate_190bdfcc(released).expect("its disk works");
             self.kill(id).delete_packs_below(id, released);
         }
         running.into_iter().for_each(|id| _ = self.start(id));
-        checkpoint.slots
+        slots
     }
 
-    fn sign_release(&self, signers: &[u16]) -> Release {
+    fn longest_release(&self, signers: &[u16]) -> Slot {
         let q = self.world.shape.thresholds().q;
         assert!(signers.len() >= q, "a release has q signers");
         let stores = signers.iter().map(|id| self.stores(*id).store());
         let store = stores.min_by_key(|store| store.log().len()).expect("there are signers");
         let length = store.log().len();
         let next = store.blocks().containing(length).expect("its disk works");
-        let slots = next.map_or(length, |full| full.block.first_slot);
-        let root = store.log().root(slots).ok().flatten().expect("its log is sound");
-        let checkpoint = Checkpoint { slots, root };
-        let signers = signers.iter().take(q).map(|id| self.world.keys.signer(self.host(*id).id));
-        let acks = signers.map(|it| Ack {
-            epoch: 0,
-            signer: it.id(),
-            signature: it.sign(&checkpoint.statement()),
-        });
-        (checkpoint, acks.collect())
+        next.map_or(length, |full| full.block.first_slot)
     }
 
     /// The name of a pack is its first slot, its last and a sum.

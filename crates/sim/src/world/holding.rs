@@ -93,21 +93,11 @@ impl World {
         }
     }
 
-    /// A host takes the first `slots` for released, so that q validators must keep their verdicts from now on.
-    pub(super) fn check_release(&self, host: HostId, slots: Slot) {
-        let may_keep = |it: &&Host| it.misbehaviour.is_some() || it.longest_log >= slots;
-        assert!(
-            self.hosts.iter().filter(may_keep).count()
-                >= self.verifier().sizes().all().map(|it| it.q).fold(usize::MAX, usize::min),
-            "host {host} is released from {slots} slots, which too few have judged"
-        );
-    }
-
     /// A host that says that it is restored must have a share of every batch that has another code than today's (rule H12).
     pub fn check_resized(&self, host: &Host) {
         let Some(process) = host.process.as_ref().filter(|_| host.is_restored()) else { return };
         let sizes = process.store.sizes();
-        for slot in (process.store.released().0..self.audit.ordered.0).map(Slot) {
+        for slot in (excused_below(&process.store).0..self.audit.ordered.0).map(Slot) {
             let header = self
                 .truth
                 .header_at(slot)
@@ -125,9 +115,10 @@ impl World {
     pub fn check_restored(&self, host: HostId) {
         let host = &self.hosts[host];
         let Some(process) = &host.process else { return };
-        let (retrieved, released) = (process.store.log().len(), process.store.released());
+        let (retrieved, released) = (process.store.log().len(), excused_below(&process.store));
         assert!(
-            retrieved >= host.holding.signed || !host.is_restored(),
+            retrieved >= host.holding.signed.max(process.store.legacy_end().unwrap_or_default())
+                || !host.is_restored(),
             "validator {} says that it is restored, and lacks verdicts that a release rests on",
             host.id
         );
@@ -140,6 +131,11 @@ impl World {
             host.id
         );
     }
+}
+
+/// The slots that are released, or whose place in the whole log stands for a share (rule H11).
+fn excused_below(store: &Store) -> Slot {
+    store.legacy_end().unwrap_or_default().min(store.log().len()).max(store.released())
 }
 
 /// Whether the stores surely can neither give the chunk of a batch nor code it again, and have no full share.

@@ -43,8 +43,6 @@ pub(crate) struct Host {
     pub misbehaviour: Option<Misbehaviour>,
     pub witness: Witness,
     pub holding: Holding,
-    /// The longest that the whole log has been, on any of its disks.
-    pub longest_log: Slot,
     /// Its disk has at some time been wiped, rolled back or damaged.
     pub harmed: bool,
     /// It has an old disk, and has not shown yet whether it will notice.
@@ -112,7 +110,6 @@ impl Host {
             misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
             witness: Witness::default(),
             holding: Holding::default(),
-            longest_log: Slot(0),
             harmed: false,
             rolled_back: false,
             restoring: false,

@@ -329,7 +329,6 @@ impl World {
             }
             retrieval::Event::Certified(_) => {}
             retrieval::Event::Coordinator(_) | retrieval::Event::Unheld(_) => {}
-            retrieval::Event::Legacy(_) => panic!("mirror {id} takes part in releases"),
         }
     }
 }

@@ -22,13 +22,11 @@ impl World {
     }
 
     pub(super) fn poll_retriever(&mut self, host: HostId) {
-        let Host { process: Some(process), longest_log, .. } = &mut self.hosts[host] else {
+        let Host { process: Some(process), .. } = &mut self.hosts[host] else {
             return;
         };
-        *longest_log = process.store.log().len().max(*longest_log);
         let step = process.retriever.poll(self.now - process.started, &process.stores);
         let deadline = process.started + process.retriever.deadline();
-        step.events.iter().for_each(|event| process.stores.note(event));
         if let Some(at) = process.retriever_alarm.set(self.now, deadline) {
             self.give_turn(at, host, Turn::PollRetriever);
         }
@@ -142,7 +140,6 @@ impl World {
                 self.audit.on_leaf(proof.leaf);
             }
             Event::Coordinator(_) | Event::Unheld(_) => unreachable!("a validator has no shards"),
-            Event::Legacy(legacy) => self.check_release(host, legacy.released),
         }
     }
 

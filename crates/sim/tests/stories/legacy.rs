@@ -5,11 +5,11 @@ use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
 
+use crate::SECOND;
 use crate::handovers::{replace, resize};
 use crate::listening::Listen;
 use crate::mending::slots_judged;
 use crate::restoring::{fill, read_with_a_new_disk};
-use crate::{MOMENT, SECOND};
 
 const LIAR: u16 = 6;
 const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
@@ -17,16 +17,11 @@ const HONEST: [u16; 6] = [0, 1, 2, 3, 4, 5];
 /// Two of seven only vote. The liar has unclean batches ordered, signs a release with the four others, and
 /// is gone after the upgrade and the cut-over. With `is_sparing`, only validators 0 to 3 get its chunks. Returns an invalid
 /// slot too.
-fn upgraded(released: &[u16], keeps_acks: bool, is_sparing: bool) -> (Cluster, Slot) {
-    upgraded_with(0, released, keeps_acks, is_sparing)
+fn upgraded(released: &[u16], is_sparing: bool) -> (Cluster, Slot) {
+    upgraded_with(0, released, is_sparing)
 }
 
-fn upgraded_with(
-    spares: usize,
-    released: &[u16],
-    keeps_acks: bool,
-    is_sparing: bool,
-) -> (Cluster, Slot) {
+fn upgraded_with(spares: usize, released: &[u16], is_sparing: bool) -> (Cluster, Slot) {
     let (vote_only, log_budget) = ((0..2).map(ValidatorId).collect(), Some(32_000));
     let mut cluster = Cluster::of(Shape {
         vote_only,
@@ -45,7 +40,7 @@ fn upgraded_with(
 
     let (signers, released) = ((2..7).collect(), released.to_vec());
     let invalid = cluster.invalid_slots()[0];
-    assert!(cluster.upgrade_after(&EarlierRelease { signers, released, keeps_acks }) > invalid);
+    assert!(cluster.upgrade_after(&EarlierRelease { signers, released }) > invalid);
     cluster.kill(LIAR).cut_over(2);
     (cluster, invalid)
 }
@@ -60,29 +55,27 @@ fn holders(cluster: &Cluster, slot: Slot) -> usize {
 /// In the end no disk has seen the earlier program, and nobody has downloaded since.
 #[test]
 fn released_batches_outlive_every_disk_though_all_only_vote_after_the_upgrade() {
-    for keeps_acks in [true, false] {
-        let (mut cluster, invalid) = upgraded(&HONEST, keeps_acks, false);
-        assert_eq!(holders(&cluster, invalid), 0);
-        let upgraded_at = cluster.ordered();
-        HONEST.into_iter().for_each(|id| _ = cluster.set_vote_only(id, true).start(id));
-        fill(cluster.run_until_quiet(), 30, 8000);
-        for id in [2, 3, 4, 5, 0, 1, 2] {
-            let retrieved = cluster.replace_disk(id).retrieved(id);
-            assert!(invalid < retrieved && retrieved <= upgraded_at, "it has {retrieved} slots");
-        }
-
-        HONEST.into_iter().for_each(|id| _ = cluster.cut_power(id));
-        HONEST.into_iter().for_each(|id| _ = cluster.start(id));
-        cluster.run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
-        read_with_a_new_disk(&mut cluster, 3);
+    let (mut cluster, invalid) = upgraded(&HONEST, false);
+    assert_eq!(holders(&cluster, invalid), 0);
+    let upgraded_at = cluster.ordered();
+    HONEST.into_iter().for_each(|id| _ = cluster.set_vote_only(id, true).start(id));
+    fill(cluster.run_until_quiet(), 30, 8000);
+    for id in [2, 3, 4, 5, 0, 1, 2] {
+        let retrieved = cluster.replace_disk(id).retrieved(id);
+        assert!(invalid < retrieved && retrieved <= upgraded_at, "it has {retrieved} slots");
     }
+
+    HONEST.into_iter().for_each(|id| _ = cluster.cut_power(id));
+    HONEST.into_iter().for_each(|id| _ = cluster.start(id));
+    cluster.run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
+    read_with_a_new_disk(&mut cluster, 3);
 }
 
 #[test]
 fn released_batches_outlive_all_founders() {
-    for keeps_acks in [true, false] {
+    for is_sparing in [true, false] {
         let (mut cluster, invalid) =
-            upgraded(if keeps_acks { &[0, 1] } else { &HONEST }, keeps_acks, keeps_acks);
+            upgraded(if is_sparing { &[0, 1] } else { &HONEST }, is_sparing);
         for seat in [5, 2, 3, 4, 0, 1] {
             let at = (seat + 1) % LIAR;
             cluster.set_vote_only(seat, true).start(seat);
@@ -97,47 +90,32 @@ fn released_batches_outlive_all_founders() {
 /// The disk is lost before the new program has run for a moment.
 #[test]
 fn a_signer_that_begins_the_new_program_with_an_empty_disk_gets_its_verdicts_back() {
-    let (mut cluster, invalid) = upgraded(&HONEST, false, false);
+    let (mut cluster, invalid) = upgraded(&HONEST, false);
     cluster.set_vote_only(2, true).replace_disk(2);
     assert!(cluster.retrieved(2) > invalid);
 }
 
 /// Fewer than k chunks are left, and no more than f validators have heard of the release.
-fn after_a_release_of_a_few(keeps_acks: bool) -> Cluster {
-    let (cluster, invalid) = upgraded(&[0, 1], keeps_acks, true);
+#[test]
+fn a_release_that_only_a_few_have_heard_of_holds_up_no_new_disk() {
+    let (mut cluster, invalid) = upgraded(&[0, 1], true);
     assert_eq!(holders(&cluster, invalid), 2);
-    cluster
+    cluster.replace_disk(5).replace_disk(0).replace_disk(1).replace_disk(4);
 }
 
 #[test]
-fn a_release_that_only_a_few_have_heard_of_is_shown_by_its_acks() {
-    after_a_release_of_a_few(true).replace_disk(5).replace_disk(0).replace_disk(1).replace_disk(4);
+fn validators_that_only_vote_download_the_legacy_slots_and_no_others() {
+    let (mut cluster, invalid) = upgraded(&[], false);
+    fill(&mut cluster, 10, 1000);
+    cluster.run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
+    let end = cluster.stores(2).store().legacy_end().unwrap();
+    assert!(invalid < end && end < cluster.ordered());
+    assert_eq!([cluster.retrieved(0), cluster.retrieved(1)], [end; 2]);
 }
 
 #[test]
-fn without_its_acks_it_is_shown_once_q_have_retrieved_its_slots() {
-    let mut cluster = after_a_release_of_a_few(false);
-    cluster.run_for(MOMENT).wipe(5).start(5).run_for(180 * SECOND);
-    assert!(cluster.retrieved(5) >= cluster.summary(5).restore_to && !cluster.is_restored(5));
-
-    cluster.set_vote_only(0, false).start(0);
-    cluster.run_until("it to be restored", |cluster| cluster.is_restored(5));
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_release_of_77a5a8b_that_only_a_few_have_heard_of_holds_up_no_new_disk() {
-    let mut cluster = after_a_release_of_a_few(false);
-    cluster.wipe(5).start(5).run_for(180 * SECOND);
-    assert!(
-        cluster.is_restored(5),
-        "known issue: nothing shows the release while a signer is away"
-    );
-}
-
-#[test]
-fn a_cluster_that_no_earlier_program_has_run_has_no_legacy_slots() {
-    let mut cluster = Cluster::of(Shape::of(4).founded_under(Protocol::UNSIGNED));
+fn a_cluster_that_was_founded_with_signed_batches_has_no_legacy_slots() {
+    let mut cluster = Cluster::of(Shape::of(4).founded_under(Protocol::SIGNED));
     fill(&mut cluster, 10, 1000);
     cluster.cut_over(0);
     (0..4).for_each(|id| _ = cluster.restart(id).run_until_quiet().replace_disk(id));
@@ -149,7 +127,7 @@ fn a_cluster_that_no_earlier_program_has_run_has_no_legacy_slots() {
 
 #[test]
 fn released_batches_outlast_f_faults_of_a_larger_committee() {
-    let (mut cluster, _) = upgraded_with(3, &HONEST, true, false);
+    let (mut cluster, _) = upgraded_with(3, &HONEST, false);
     let end = resize(&mut cluster, 10).ordered();
     cluster.kill(2).kill(3).read_back(9, end).read_back(4, end);
 }
@@ -157,7 +135,7 @@ fn released_batches_outlast_f_faults_of_a_larger_committee() {
 /// Of the signers, only two are left in the end, and it takes three chunks to rebuild a batch.
 #[test]
 fn released_batches_outlast_the_leavers_and_f_faults_of_a_smaller_committee() {
-    let (mut cluster, _) = upgraded(&HONEST, true, false);
+    let (mut cluster, _) = upgraded(&HONEST, false);
     let end = resize(&mut cluster, 5).ordered();
     cluster.kill(5).kill(2).read_back(3, end).read_back(4, end);
 }

@@ -63,7 +63,7 @@ fn mend_release_and_thin() -> Cluster {
     let unclean =
         [Judged::Mended, Judged::Invalid].map(|it| slots_judged(&cluster, 2, it)).concat();
     let signers = Vec::from_iter(0..5);
-    cluster.upgrade_after(&EarlierRelease { released: signers.clone(), signers, keeps_acks: true });
+    cluster.upgrade_after(&EarlierRelease { released: signers.clone(), signers });
     cluster.run_until("all to be thinned", |cluster| {
         cluster.submit_any(2, 20_000);
         cluster.run_for(MOMENT);

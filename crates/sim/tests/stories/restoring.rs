@@ -91,9 +91,9 @@ fn if_every_helper_lies_it_rebuilds() {
     assert!(fetched_and_kept(&mut cluster).1 < 0.19);
 }
 
-/// Rule H11. If it voted first, it would take all that it has lost for legacy slots, and download them.
+/// Rule H11.
 #[test]
-fn a_new_disk_takes_its_legacy_end_from_its_peers_however_soon_it_votes() {
+fn a_new_disk_takes_nothing_that_it_has_lost_for_a_legacy_slot_however_soon_it_votes() {
     let vote_only = (0..7).map(ValidatorId).collect();
     let mut cluster = Cluster::of(Shape { vote_only, ..Shape::of(7) });
     fill(cluster.set_regions([[1]]), 8, 5000);

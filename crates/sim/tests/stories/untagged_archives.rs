@@ -24,11 +24,7 @@ fn thinned_without_tags() -> (Cluster, Vec<Slot>) {
     cluster.kill(0).run_for(5 * SECOND).run_until_quiet();
     let mended = slots_judged(&cluster, 1, Judged::Mended);
     let signers = Vec::from_iter(1..7);
-    cluster.upgrade_after(&EarlierRelease {
-        released: signers.clone(),
-        signers,
-        keeps_acks: false,
-    });
+    cluster.upgrade_after(&EarlierRelease { released: signers.clone(), signers });
     cluster.kill(0).run_until("all to be thinned", |cluster| {
         cluster.submit_any(2, 20_000);
         cluster.run_for(MOMENT);

@@ -126,7 +126,6 @@ pub fn archive_step(store: &Store) -> Result<bool> {
 
 /// Has the store owe a share of every slot below `end`, as after one more loss.
 pub fn owe_shares(store: &Store, end: Slot) {
-    store.learn_legacy(Some(Slot(0)), Slot(0));
     store.owe_shares_up_to(store.health().owed_up_to.next(), end);
 }
 

@@ -295,7 +295,6 @@ fn new_disk(machine: &Machine, history: &History, is_vote_only: bool) -> Result<
     let (store, _) = machine.try_open()?;
     store.set_vote_only(is_vote_only);
     store.blocks().backfill(&history.blocks[1..])?;
-    store.learn_legacy(Some(Slot(0)), Slot(0));
     store.owe_shares_up_to(BlockNumber(1), Slot(history.slots.len() as u64));
     Ok(store)
 }

@@ -9,7 +9,7 @@ use std::{
     thread,
 };
 
-use tidelog_core::{Digest, FullBlock, Slot};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Slot};
 use tidelog_store::{Commit, Disk, Found, Maintenance, ReadFault, Settings, Store};
 
 use crate::{
@@ -56,8 +56,9 @@ struct Running {
 
 const UNORDERED: Digest = Digest([9; 32]);
 
-fn release(store: &Store, slots: u64) {
-    store.learn_legacy(None, Slot(slots));
+/// Changes the list of losses, and loses nothing.
+fn note_restoration(store: &Store, block: u64) {
+    store.owe_shares_up_to(BlockNumber(block), Slot(0));
     tidy(store).unwrap();
 }
 
@@ -66,10 +67,10 @@ impl Running {
         let machine = Machine::seeded(Workload::settings(), seed);
         let store = machine.open();
         workload.run_until(&store, 4);
-        release(&store, 1);
+        note_restoration(&store, 1);
         let backup = machine.snapshot();
         assert_eq!(workload.run(&store, 4), workload.len());
-        release(&store, 2);
+        note_restoration(&store, 2);
         let mut commit = Commit::default();
         commit.put_own_batch(UNORDERED, "accepted".into());
         store.commit(&commit).unwrap();
@@ -146,7 +147,7 @@ fn each_search_and_each_regular_pass_writes_the_journal_and_the_notes_anew() {
             let mut damaged = store.health().damaged_files;
             damaged.retain(|it| it != "blocks/index");
             assert_eq!((damaged, store.chunk_losses()), (vec![], 0), "{case}");
-            assert_eq!(store.released(), running.store.released(), "{case}");
+            assert_eq!(store.health().owed_up_to, running.store.health().owed_up_to, "{case}");
             let is_named = running.store.health().damaged_files.iter().any(|it| it == path);
             assert!(is_named, "{case}");
         }

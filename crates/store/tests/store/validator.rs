@@ -42,8 +42,6 @@ impl<'a> Validator<'a> {
     ) -> Result<Self> {
         let (store, found) = machine.try_open()?;
         store.set_vote_only(role == Role::OnlyVotes);
-        // As its peers would tell it.
-        store.learn_legacy(Some(Slot(0)), Slot(0));
         let (chunk_losses, restoration) = Default::default();
         let mut it = Self { machine, history, role, store, decided, chunk_losses, restoration };
         it.begin_ordering(found)?;

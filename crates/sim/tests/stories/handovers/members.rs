@@ -75,6 +75,8 @@ fn a_cluster_that_was_founded_with_signed_batches_has_no_legacy_slots_in_any_epo
     let mut terms = cluster.run_for_blocks(0, 5).draft();
     cluster.enrol(3, &mut terms).hand_over(0, &terms).lose(|it| it.is_bulk());
     cluster.seat_newcomer(3, &terms).start(3).run_for(5 * SECOND).restart(3).run_for(5 * SECOND);
+    assert_eq!(cluster.stores(3).store().must_retrieve_below(), Slot(0));
+    cluster.release().run_until("it to be restored", |it| it.is_restored(3));
     assert_eq!(cluster.stores(3).store().legacy_end(), Some(Slot(0)));
 }
 
