@@ -2,7 +2,7 @@
 
 use tidelog_core::{self as core, Slot};
 
-use crate::convert::{bytes, key_number, read_acks, signature, write_acks};
+use crate::fields::{bytes, key_number, read_acks, signature, write_acks};
 use crate::{
     Attestation, AttestedPage, AttestedSlot, BlockPart, Malformed, account, digest, digests, path,
     present,

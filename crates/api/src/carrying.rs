@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_core::{self as core, CarryEvent, Slot};
 
 use crate::carry_response::Event;
-use crate::convert::{Malformed, account, bytes, digest, key_number, present};
+use crate::fields::{Malformed, account, bytes, digest, key_number, present};
 use crate::{
     Accounts, Advice, CarryRequest, CarryResponse, ChainPage, ChainRequest, ChainTip, CountedBatch,
     DropReason, Dropped, PayerHeader,

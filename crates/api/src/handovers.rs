@@ -5,7 +5,7 @@ use std::sync::Arc;
 use prost::Message;
 use tidelog_core as core;
 
-use crate::convert::{Malformed, present, read_acks, write_acks};
+use crate::fields::{Malformed, present, read_acks, write_acks};
 use crate::{ApprovedCharter, Handover, Handovers, Membership};
 
 impl Handovers {

@@ -4,6 +4,7 @@
 mod attested;
 mod carrying;
 mod convert;
+mod fields;
 mod footprint;
 mod handovers;
 mod health;
@@ -17,7 +18,7 @@ mod generated {
     tonic::include_proto!("tidelog.v1");
 }
 
-pub use convert::{Malformed, account, digest, digests, kind, path, present};
+pub use fields::{Malformed, account, digest, digests, kind, path, present};
 pub use footprint::{Footprint, decode_bounded, footprint_limit};
 pub use generated::*;
 pub use time::{slot_time, time_fields, timestamp};

@@ -2,7 +2,8 @@
 
 use tidelog_core::{self as core, Position, WholeBatch};
 
-use crate::convert::{Malformed, digests, path, present, read_chunks, write_chunks};
+use crate::convert::{read_chunks, write_chunks};
+use crate::fields::{Malformed, digests, path, present};
 use crate::generated::receipt::by_whole_batch::Body;
 use crate::generated::receipt::{ByCheckpoint, ByPages, ByWholeBatch, Proof};
 use crate::generated::{Chunks, Receipt};

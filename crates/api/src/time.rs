@@ -2,7 +2,7 @@
 
 use tidelog_core::{self as core, Beat, BlockNumber, Minute, SlotTime, TimeProof, Timestamp};
 
-use crate::convert::{read_acks, write_acks};
+use crate::fields::{read_acks, write_acks};
 use crate::{ExactTime, FoundTime, Malformed, Timing, present};
 
 /// Reads a time in milliseconds since 1970.

@@ -2,7 +2,7 @@
 
 use tidelog_core::{self as core, Slot};
 
-use crate::convert::{bytes, read_acks, write_acks};
+use crate::fields::{bytes, read_acks, write_acks};
 use crate::{
     Listed, Malformed, TopicLeaf, TopicPage, TopicProof, TopicSlot, digest, digests, kind, path,
 };

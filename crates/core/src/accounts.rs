@@ -8,52 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Account, Digest, Hasher, PayerHeader, Payers, Protocol, Slot, Term, Thresholds, Verifier,
-};
-
-/// All of a cluster that decides whether a signed batch counts.
-#[derive(Clone, Copy, Debug)]
-pub struct Counting<'a> {
-    /// The cluster's identity.
-    pub cluster: Digest,
-    /// Its size.
-    pub thresholds: Thresholds,
-    /// Who may pay.
-    pub payers: &'a Payers,
-    /// The version of the rules.
-    pub protocol: Protocol,
-    /// What a batch must name as its `parties`. That is the epoch in which they last changed.
-    pub parties: u64,
-}
-
-impl<'a> Counting<'a> {
-    /// That of a cluster which is before its cut-over, and stays there since nobody may pay.
-    pub const NO_PAYERS: Counting<'static> = Counting {
-        cluster: Digest::ZERO,
-        thresholds: Thresholds { n: 4, f: 1, q: 3, k: 2 },
-        payers: &Payers::NONE,
-        protocol: Protocol::UNSIGNED,
-        parties: 0,
-    };
-
-    /// That under which the batch at `slot` was ordered, as far as its digest goes (rule H12).
-    pub fn at(verifier: &'a dyn Verifier, slot: Slot) -> Self {
-        Self { thresholds: verifier.sizes().at(slot), ..Self::of(verifier) }
-    }
-
-    /// That of the verifier's epoch.
-    pub fn of(verifier: &'a dyn Verifier) -> Self {
-        let rules = verifier.rules();
-        Self {
-            cluster: verifier.cluster(),
-            thresholds: verifier.thresholds(),
-            payers: &rules.payers,
-            protocol: rules.protocol,
-            parties: rules.parties.changed_in(),
-        }
-    }
-}
+use crate::{Account, Counting, Digest, Hasher, PayerHeader, Payers, Slot, Term};
 
 /// The end of one account's chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::merkle::{self, Tree};
-use crate::signing::parse_key;
+use crate::signature::parse_key;
 use crate::{
     Block, Charter, Cluster, Digest, Leaf, Mirrors, NodeId, Signature, Slot, Statement, TopicIndex,
     Verifier,

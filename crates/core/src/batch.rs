@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use bytes::{BufMut, Bytes};
 
+use crate::Digest;
 use crate::merkle::{self, Tree};
-use crate::{Digest, Header, Invalid};
 
 /// The largest transaction. The smallest is one byte.
 pub const MAX_TRANSACTION_BYTES: usize = 1_000_000;
@@ -19,8 +19,8 @@ pub const MAX_BATCH_BYTES: usize = 8_000_000;
 /// Bytes, and the number of lengths that they start with.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Batch {
-    bytes: Bytes,
-    count: u32,
+    pub(crate) bytes: Bytes,
+    pub(crate) count: u32,
 }
 
 impl Batch {
@@ -54,16 +54,6 @@ impl Batch {
         }
         drop(lengths);
         (size == bytes.len()).then_some(Self { bytes, count })
-    }
-
-    /// Reads `bytes` as the batch of `header`, which they are already known to be. For bytes from
-    /// somebody else, use [`check`](crate::check).
-    pub fn framed(header: &Header, bytes: Bytes) -> Result<Self, Invalid> {
-        if !header.is_well_formed() {
-            return Err(Invalid::Header);
-        }
-        let fits = bytes.len() == header.length as usize;
-        fits.then_some(Self { bytes, count: header.count }).ok_or(Invalid::Length)
     }
 
     /// All of it, as it is coded and stored.
@@ -111,4 +101,21 @@ pub(crate) fn spans(
 fn lengths(table: &[u8]) -> impl Iterator<Item = usize> {
     let length = |&[high, middle, low]: &[u8; 3]| u32::from_be_bytes([0, high, middle, low]);
     table.as_chunks().0.iter().map(move |bytes| length(bytes) as usize)
+}
+
+/// Why bytes are not the batch that a header names.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    /// No honest validator votes for such a header, so it is in no log.
+    #[error("the batch's header is not well formed")]
+    Header,
+    /// Too few or too many bytes.
+    #[error("the batch does not have its header's length")]
+    Length,
+    /// The bytes code to other chunks.
+    #[error("the batch does not code to its header's root")]
+    Root,
+    /// The header's `prints` is not over a codeword of rows.
+    #[error("the batch does not have its header's fingerprints")]
+    Prints,
 }

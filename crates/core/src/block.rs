@@ -431,3 +431,15 @@ impl OrderProof {
         (root == Some(self.block.slots_root)).then_some(()).ok_or(ProofError::Path("header"))
     }
 }
+
+impl SlotKind {
+    /// That of `header` in `block`, which has marked it or not.
+    pub fn of(block: &Block, header: &Header, is_marked: bool) -> Self {
+        match header.payer() {
+            Some(payer) if is_marked => Self::Counted(payer.part.account),
+            Some(_) => Self::Stale,
+            None if block.accounts_root.is_some() => Self::Plain,
+            None => Self::Legacy,
+        }
+    }
+}

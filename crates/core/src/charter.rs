@@ -12,9 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Block, Cluster, Committee, CommitteeError, Digest, Extension, Hasher, Member, Membership,
-    Mirrors, Node, NodeId, PartyLists, Payers, Protocol, Rules, Sizes, Slot, Thresholds,
-    ValidatorId, Verifier,
+    Block, Committee, CommitteeError, Digest, Extension, Hasher, Member, Membership, Mirrors, Node,
+    NodeId, PartyLists, Payers, Protocol, Rules, Sizes, Slot, Thresholds, ValidatorId, Verifier,
 };
 
 /// The holder of one seat.
@@ -88,9 +87,9 @@ pub enum CharterError {
 /// A checked charter.
 #[derive(Clone, Debug)]
 pub struct Charter {
-    terms: Terms,
-    bytes: Bytes,
-    hash: Digest,
+    pub(crate) terms: Terms,
+    pub(crate) bytes: Bytes,
+    pub(crate) hash: Digest,
     /// Its validators, for checking their signatures. Quotas are no part of a charter.
     pub(crate) signers: Arc<Committee>,
 }
@@ -129,41 +128,6 @@ impl Charter {
             true => Ok(charter),
             false => Err(CharterError::Malformed("they are not in the shortest form".into())),
         }
-    }
-
-    /// The charter that a cluster file stands for, whose hash is the cluster's id. Its bytes are never
-    /// sent, since names and addresses may differ between copies of that file. For the same reason it has
-    /// no mirror, and so binds the next charter to none.
-    pub fn founding(cluster: &Cluster) -> Self {
-        let Cluster { committee, addresses, operators, .. } = cluster;
-        let Membership { epoch, rules, members, coin_key } = committee.membership().clone();
-        let seat = |(seat, keys): (ValidatorId, Member)| {
-            let (operator, addresses) =
-                (operators[seat.index()].clone(), addresses[seat.index()].clone());
-            let node = Node { id: NodeId::founder(seat), operator, addresses };
-            Seat { node, keys, coin_share: seat.0 }
-        };
-        let extension = rules.extension();
-        let seats = Vec::from_iter(committee.thresholds().validators().zip(members).map(seat));
-        let mut terms = Terms {
-            cluster: committee.id(),
-            epoch,
-            previous: Digest::ZERO,
-            protocol: rules.protocol,
-            window: rules.window,
-            leader_views: rules.leader_views,
-            last_node: seats.iter().map(|it| it.node.id).max().unwrap_or_default(),
-            seats,
-            coin_key,
-            payers: rules.payers,
-            mirrors: Mirrors::default(),
-            first_leader: ValidatorId(0),
-            keep_from: Slot(0),
-            extension,
-        };
-        terms.amend(rules.protocol, |it| it.parties = rules.parties);
-        let bytes = codec::encode(&terms);
-        Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
     }
 
     /// The same charter, in force after the block `last` of a cluster that has had these `sizes`

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Ack, Batch, Digest, ExactTime, Header, ProofError, Slot, SlotKind, SlotTime, Statement,
+    Ack, Batch, Checkpoint, Digest, ExactTime, Header, ProofError, Slot, SlotKind, SlotTime,
     TopicIndex, Verdict, Verifier, merkle, verify_acks,
 };
 
@@ -108,23 +108,6 @@ impl Leaf {
             return merkle::leaf(&fields);
         }
         merkle::leaf(&[&b"tidelog/slot/"[..], &kind, &fields].concat())
-    }
-}
-
-/// The tree over a prefix of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Checkpoint {
-    /// The length of the prefix: the first slot that it does not cover.
-    pub slots: Slot,
-    /// The root of the tree.
-    pub root: Digest,
-}
-
-impl Checkpoint {
-    /// What its checkpoint acks sign.
-    pub fn statement(&self) -> Statement {
-        Statement::Checkpoint(*self)
     }
 }
 

@@ -5,10 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Ack, Batch, Block, Commitment, Digest, Header, Minute, ProofError, Slot, TimeError, Timestamp,
-    Tip, ValidatorId, Verifier, verify_acks,
-};
+use crate::{Batch, Commitment, Digest, Header, Minute, TimeError, Tip, ValidatorId};
 
 /// What a tick's nonce begins with. Its minute follows, and then random bytes.
 const TICK: &[u8; 12] = b"tidelog/tick";
@@ -37,10 +34,10 @@ impl Header {
 pub struct Clocks(Vec<Minute>);
 
 impl Clocks {
-    /// What an epoch of so many `lanes` inherits from the `last` block before it: the agreed minute in each lane.
+    /// What an epoch of so many `lanes` inherits from the last block before it: its agreed `minute` in each lane.
     /// A later one could be a former liar's, and would add to those of the new epoch's liars.
-    pub(crate) fn inherited(last: &Block, lanes: usize) -> Self {
-        Self(last.minute.map(|minute| vec![minute; lanes]).unwrap_or_default())
+    pub(crate) fn inherited(minute: Option<Minute>, lanes: usize) -> Self {
+        Self(minute.map(|minute| vec![minute; lanes]).unwrap_or_default())
     }
 
     /// The minutes of so many `lanes` once `headers` are ordered.
@@ -81,47 +78,5 @@ impl Clocks {
     pub(crate) fn from_offsets(base: Minute, offsets: Vec<i32>) -> Result<Self, TimeError> {
         let minute = |offset| base.number().wrapping_add_signed(offset).try_into();
         offsets.into_iter().map(minute).collect::<Result<_, _>>().map(Self)
-    }
-}
-
-/// That a block has the first slot of some time or a later one. Time never falls, so the slot
-/// before that stands for all earlier ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct TimeProof {
-    /// The block of the slot before. If there is none, it is any earlier block of an earlier time.
-    pub parent: Block,
-    /// f + 1 order acks on `parent`, if that has slots and `block` is not its child. The blocks
-    /// between the two have no slot, and a liar can make any number of those.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub parent_acks: Vec<Ack>,
-    /// The block of that first slot.
-    pub block: Block,
-    /// f + 1 order acks on `block`.
-    pub acks: Vec<Ack>,
-}
-
-impl TimeProof {
-    /// Checks that the first slot of its block is the first with `time` or a later one.
-    pub fn verify(&self, verifier: &dyn Verifier, time: Timestamp) -> Result<(), ProofError> {
-        let Self { parent, parent_acks, block, acks } = self;
-        let are_neighbours = (parent.slot_count > 0 || parent.first_slot == Slot(0))
-            && parent.end_slot() == block.first_slot
-            && block.slot_count > 0;
-        if !are_neighbours || parent.time() >= Some(time) || block.time() < Some(time) {
-            return Err(ProofError::Elsewhere);
-        }
-        if self.needs_parent_acks() {
-            if parent_acks.is_empty() {
-                return Err(ProofError::BrokenChain);
-            }
-            verify_acks(verifier, &parent.statement(), parent_acks)?;
-        }
-        verify_acks(verifier, &block.statement(), acks)
-    }
-
-    /// Whether there is a slot before its block, whose time the acks on that block do not prove.
-    pub fn needs_parent_acks(&self) -> bool {
-        self.parent.slot_count > 0 && self.parent.hash() != self.block.parent
     }
 }

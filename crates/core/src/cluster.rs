@@ -1,97 +1,312 @@
-//! The cluster file: the committee, and where to reach its members.
-//!
-//! Every validator and every client holds a copy. Names, addresses, quotas and mirrors are not part of the
-//! cluster's identity, so they can change without a new founding. The file states the
-//! identity too, so that a copy in which a part of it was changed is refused before it is used.
+//! A checked cluster file, the epochs that it knows of, and where their nodes are (rules H1 and H5).
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::{blob, fixed};
-use crate::file::{parse_toml, require_text};
-use crate::lineage::{AddressTable, HandoverTable, Lineage};
+use crate::codec::{self, blob};
 use crate::{
-    Committee, CommitteeError, Digest, FileError, KeyRetention, LaneRates, Member, Membership,
-    Mirror, Mirrors, Node, NodeId, Parties, Party, Payer, Payers, Protocol, Quota, Rules, Shard,
-    Thresholds, ValidatorId,
+    Addresses, Charter, Committee, Digest, Epoch, Handover, HandoverError, Member, Membership,
+    Mirrors, Node, NodeId, Operator, PartyLists, Payers, ProofError, Receipt, Seat, Sizes, Slot,
+    Terms, Thresholds, ValidatorId, Verifier,
 };
 
-const VERSION: u32 = 2;
-const FRESH_COPY: &str = "get a fresh copy of the file: only validators' names, contacts, addresses and quotas, and the mirrors, may be edited";
-const IF_MISSING: &str = "name the cluster file that you were given, or make a local cluster with \
-                          `tidelog dev`";
-
-/// Where one validator can be reached.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Addresses {
-    /// Its peer port, as `host:port`.
-    pub peer: String,
-    /// Its client port, as `http://host:port` or `https://host:port`.
-    pub client: String,
+/// What has happened since the founding, checked.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Lineage {
+    handovers: Vec<Arc<Handover>>,
+    /// The charter of each of those.
+    charters: Vec<Arc<Charter>>,
+    overrides: BTreeMap<NodeId, Addresses>,
 }
 
-impl Addresses {
-    /// Names the key that is malformed, and what it should look like.
-    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
-        let client = ["http://", "https://"].iter().find_map(|s| self.client.strip_prefix(s));
-        if !is_host_and_port(&self.peer) {
-            Err(("peer", "write it as \"host:port\", with a host that others can dial"))
-        } else if !client.is_some_and(is_host_and_port) {
-            Err(("client", "write it as \"https://host:port\", or with http:// on loopback"))
-        } else {
-            Ok(())
+/// One `[[handover]]` table: what has begun `epoch`.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct HandoverTable {
+    epoch: u64,
+    #[serde(with = "blob")]
+    proof: Bytes,
+}
+
+/// One `[[address]]` table: where this copy reaches a node, whatever any charter says.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AddressTable {
+    id: NodeId,
+    peer: String,
+    client: String,
+}
+
+impl Cluster {
+    /// The newest epoch that it knows.
+    pub fn epoch(&self) -> u64 {
+        self.lineage.handovers.len() as u64
+    }
+
+    /// What has ended each earlier epoch, from epoch 0 on.
+    pub fn handovers(&self) -> &[Arc<Handover>] {
+        &self.lineage.handovers
+    }
+
+    /// The newest charter.
+    pub fn charter(&self) -> Arc<Charter> {
+        self.lineage.charters.last().cloned().unwrap_or_else(|| Arc::new(Charter::founding(self)))
+    }
+
+    /// The newest committee. Unlike [`Self::charter`], this copies and hashes nothing.
+    pub fn signers(&self) -> &Arc<Committee> {
+        self.lineage.charters.last().map_or(&self.committee, |it| it.signers())
+    }
+
+    /// The numbers of seats up to the newest epoch.
+    pub fn sizes(&self) -> &Sizes {
+        self.signers().sizes()
+    }
+
+    /// The parties up to the newest epoch.
+    pub fn party_lists(&self) -> &PartyLists {
+        self.signers().party_lists()
+    }
+
+    /// The thresholds of the newest epoch.
+    pub fn thresholds(&self) -> Thresholds {
+        self.sizes().newest()
+    }
+
+    /// The charter of every epoch, from epoch 0 on.
+    pub fn charters(&self) -> Vec<Arc<Charter>> {
+        [&[Arc::new(Charter::founding(self))], &self.lineage.charters[..]].concat()
+    }
+
+    /// Goes on to the next epoch, if `handover` ends the newest.
+    pub fn follow(&mut self, handover: Arc<Handover>) -> Result<(), HandoverError> {
+        if !handover.has_its_table() {
+            return Err(HandoverError::Accounts);
+        }
+        let charter = handover.proof.verify(&self.charter())?;
+        self.lineage.charters.push(Arc::new(charter));
+        self.lineage.handovers.push(handover);
+        Ok(())
+    }
+
+    /// Verifies `receipt` with the keys of its own epoch, which may have signed nothing beyond its last block
+    /// (rule H9). If that is not the newest, the receipt is only as good as those retired keys are secret.
+    pub fn verify(&self, receipt: &Receipt) -> Result<(), ProofError> {
+        let (named, known) = (receipt.epoch(), self.epoch());
+        if named > known {
+            return Err(ProofError::OtherEpoch { named, known });
+        }
+        let charter = (named as usize).checked_sub(1).map(|at| &self.lineage.charters[at]);
+        receipt.verify(&**charter.map_or(&self.committee, |it| it.signers()))?;
+        match self.lineage.handovers.get(named as usize) {
+            Some(end) if !receipt.ends_by(&end.proof.block) => Err(ProofError::BeyondEpoch(named)),
+            _ => Ok(()),
         }
     }
 
-    /// Whether both name the same port, which cannot serve peers and clients at once.
-    pub fn are_one_port(&self) -> bool {
-        self.client.ends_with(&format!("//{}", self.peer))
-    }
-}
-
-/// Whether `address` has the form `host:port`, and is not a wildcard to listen on. The host is not
-/// looked up.
-pub fn is_host_and_port(address: &str) -> bool {
-    let is_wildcard = address.parse::<SocketAddr>().is_ok_and(|it| it.ip().is_unspecified());
-    !is_wildcard
-        && address.rsplit_once(':').is_some_and(|(host, port)| {
-            let is_printable = |c: char| c.is_ascii_graphic() || c.is_alphanumeric();
-            let is_name = !host.is_empty() && host.chars().all(|c| is_printable(c) && c != '/');
-            is_name && port.parse::<u16>().is_ok_and(|port| port > 0)
+    /// Whether more than f signing keys of `epoch` are known to be retired. Nobody need guard those any more, and
+    /// together they can sign any proof of that epoch (rule H9).
+    pub fn retired_keys_can_forge(&self, epoch: u64) -> bool {
+        let (charters, present) = (self.charters(), self.charter());
+        let is_retired = |key| present.terms().seats.iter().all(|it| it.keys.signing_key != key);
+        usize::try_from(epoch).ok().and_then(|it| charters.get(it)).is_some_and(|charter| {
+            let seats = charter.terms().seats.iter();
+            seats.filter(|it| is_retired(it.keys.signing_key)).count()
+                > charter.signers().thresholds().f
         })
-}
+    }
 
-/// Whether `name` may be a validator's or a payer's: 1 to 40 ASCII letters, digits, `-` and `_`.
-pub fn is_name(name: &str) -> bool {
-    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_".contains(c);
-    (1..=40).contains(&name.len()) && name.chars().all(is_plain)
-}
-
-/// Who runs a validator, for the people who run the others.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Operator {
-    /// What the validator is called, such as "acme-1".
-    pub name: String,
-    /// Whom to call about it, such as "Acme Bank, +1 555 0100". It may be empty.
-    pub contact: String,
-}
-
-impl Operator {
-    /// Names the key that is malformed, and what it should look like. Both come from another firm,
-    /// and are printed to terminals.
-    pub fn check(&self) -> Result<(), (&'static str, &'static str)> {
-        if !is_name(&self.name) {
-            Err(("name", "use 1 to 40 letters, digits, - and _"))
-        } else if self.contact.chars().count() > 200 || self.contact.contains(char::is_control) {
-            Err(("contact", "write one line of at most 200 characters"))
-        } else {
-            Ok(())
+    /// Takes the epochs of `other`, if that is a copy of the same cluster's file and knows more of them.
+    pub fn catch_up_with(&mut self, other: &Self) {
+        if other.committee.id() == self.committee.id() && other.epoch() > self.epoch() {
+            self.lineage.handovers.clone_from(&other.lineage.handovers);
+            self.lineage.charters.clone_from(&other.lineage.charters);
         }
+    }
+
+    /// Goes on to `epoch`, which a node of this cluster has entered. Returns whether that is news.
+    pub fn catch_up_to(&mut self, epoch: &Epoch) -> bool {
+        let before = self.epoch();
+        for handover in epoch.handovers.iter().skip(self.lineage.handovers.len()) {
+            // The last charter's keys need no second check, which would take a pairing each.
+            if self.epoch() + 1 == epoch.number() {
+                self.lineage.charters.push(epoch.charter.clone());
+                self.lineage.handovers.push(handover.clone());
+            } else if self.follow(handover.clone()).is_err() {
+                break;
+            }
+        }
+        self.epoch() > before
+    }
+
+    /// Whether it was founded with time, so that its log has no part from before that (rule X16).
+    pub fn has_time_from_start(&self) -> bool {
+        self.committee.membership().rules.protocol.has_time()
+    }
+
+    /// The payers of the newest epoch. They include every earlier account, under the same name.
+    pub fn payers(&self) -> &Payers {
+        let founders = &self.committee.membership().rules.payers;
+        self.lineage.charters.last().map_or(founders, |it| &it.terms().payers)
+    }
+
+    /// The holders of the seats in the newest epoch.
+    pub fn validators(&self) -> Vec<Node> {
+        self.charter().terms().seats.iter().map(|seat| self.locate(&seat.node)).collect()
+    }
+
+    /// The mirrors of the newest epoch. Only in epoch 0 are they those of the `[[mirror]]` tables.
+    pub fn present_mirrors(&self) -> Mirrors {
+        let listed = self.lineage.charters.last().map_or(&self.mirrors, |it| &it.terms().mirrors);
+        listed.map_nodes(|node| self.locate(node))
+    }
+
+    /// A charter's `node`, at the addresses by which this copy reaches it.
+    ///
+    /// An `[[address]]` table always holds. So does an address or a contact in the node's own table, which may differ
+    /// between copies, until a charter has another than the first charter had.
+    pub fn locate(&self, node: &Node) -> Node {
+        let mut located = node.clone();
+        let first =
+            self.lineage.charters.first().and_then(|it| listing(it, node.id)).unwrap_or(node);
+        let mirror = || Some(&self.mirrors.nodes().find(|it| it.0.id == node.id)?.0.operator);
+        if let Some(own) = self.operators.get(usize::from(node.id.0)).or_else(mirror)
+            && node.operator.contact == first.operator.contact
+        {
+            located.operator.contact.clone_from(&own.contact);
+        }
+        if let Some(addresses) = self.lineage.overrides.get(&node.id) {
+            located.addresses.clone_from(addresses);
+        } else if let Some(own) = self.own_table(node.id) {
+            let first = &first.addresses;
+            if node.addresses.peer == first.peer {
+                located.addresses.peer.clone_from(&own.peer);
+            }
+            if node.addresses.client == first.client {
+                located.addresses.client.clone_from(&own.client);
+            }
+        }
+        located
+    }
+
+    /// Has `change` edit where the validator or mirror `id` is reached, in this epoch and all later ones, for
+    /// whoever takes another way to it. Returns whether any epoch so far has had such a node.
+    pub fn redirect(&mut self, id: NodeId, change: impl FnOnce(&mut Addresses)) -> bool {
+        let listed = self.lineage.charters.iter().rev().find_map(|it| listing(it, id));
+        let unlisted = || self.lineage.overrides.get(&id).or(self.own_table(id)).cloned();
+        let Some(mut addresses) = listed.map(|it| self.locate(it).addresses).or_else(unlisted)
+        else {
+            return false;
+        };
+        change(&mut addresses);
+        self.set_addresses(id, addresses);
+        true
+    }
+
+    /// Gives the node `id` an `[[address]]` table, even if no charter lists it yet.
+    pub fn set_addresses(&mut self, id: NodeId, addresses: Addresses) {
+        self.addresses_mut(id).into_iter().for_each(|own| own.clone_from(&addresses));
+        self.lineage.overrides.insert(id, addresses);
+    }
+
+    fn own_table(&self, id: NodeId) -> Option<&Addresses> {
+        let mirror = || self.mirrors.nodes().find(|it| it.0.id == id);
+        self.addresses.get(usize::from(id.0)).or_else(|| Some(&mirror()?.0.addresses))
+    }
+
+    /// The text to append to a copy of the file that knows the epochs up to `epoch`.
+    pub fn handover_tables(&self, epoch: u64) -> String {
+        let later = self.lineage.handover_tables().into_iter().filter(|it| it.epoch > epoch);
+        let text = |table| toml::to_string(&table).expect("it is a number and a string");
+        later.map(|table| format!("\n[[handover]]\n{}", text(table))).collect()
+    }
+
+    /// The same cluster with these tables, or else what is wrong with them and the remedy.
+    pub(crate) fn with_tables(
+        mut self,
+        handovers: Vec<HandoverTable>,
+        overrides: Vec<AddressTable>,
+    ) -> Result<Self, (String, String)> {
+        for HandoverTable { epoch, proof } in handovers {
+            let next = self.epoch() + 1;
+            let followed = match codec::decode(&proof) {
+                _ if epoch != next => Err(format!("that of epoch {next} must come here")),
+                Ok(handover) => self.follow(Arc::new(handover)).map_err(|why| why.to_string()),
+                Err(_) => Err("its `proof` is damaged".into()),
+            };
+            followed.map_err(|why| {
+                let remedy =
+                    "delete that table and the later ones, and run `tidelog charter update`";
+                (format!("the `[[handover]]` of epoch {epoch} is refused: {why}"), remedy.into())
+            })?;
+        }
+        for AddressTable { id, peer, client } in overrides {
+            let addresses = Addresses { peer, client };
+            addresses.check().map_err(|(key, remedy)| {
+                (format!("`{key}` in the `[[address]]` of node {id} is no address"), remedy.into())
+            })?;
+            self.addresses_mut(id).into_iter().for_each(|own| own.clone_from(&addresses));
+            if self.lineage.overrides.insert(id, addresses).is_some() {
+                return Err((format!("node {id} has two `[[address]]` tables"), "keep one".into()));
+            }
+        }
+        Ok(self)
+    }
+}
+
+fn listing(charter: &Charter, id: NodeId) -> Option<&Node> {
+    charter.terms().nodes().map(|(node, _)| node).find(|node| node.id == id)
+}
+
+impl Lineage {
+    pub fn handover_tables(&self) -> Vec<HandoverTable> {
+        let table = |(epoch, handover)| HandoverTable { epoch, proof: codec::encode(handover) };
+        (1..).zip(self.handovers.iter().map(|it| &**it)).map(table).collect()
+    }
+
+    pub fn address_tables(&self) -> Vec<AddressTable> {
+        let table = |(id, Addresses { peer, client })| AddressTable { id, peer, client };
+        self.overrides.clone().into_iter().map(table).collect()
+    }
+}
+
+impl Charter {
+    /// The charter that a cluster file stands for, whose hash is the cluster's id. Its bytes are never
+    /// sent, since names and addresses may differ between copies of that file. For the same reason it has
+    /// no mirror, and so binds the next charter to none.
+    pub fn founding(cluster: &Cluster) -> Self {
+        let Cluster { committee, addresses, operators, .. } = cluster;
+        let Membership { epoch, rules, members, coin_key } = committee.membership().clone();
+        let seat = |(seat, keys): (ValidatorId, Member)| {
+            let (operator, addresses) =
+                (operators[seat.index()].clone(), addresses[seat.index()].clone());
+            let node = Node { id: NodeId::founder(seat), operator, addresses };
+            Seat { node, keys, coin_share: seat.0 }
+        };
+        let extension = rules.extension();
+        let seats = Vec::from_iter(committee.thresholds().validators().zip(members).map(seat));
+        let mut terms = Terms {
+            cluster: committee.id(),
+            epoch,
+            previous: Digest::ZERO,
+            protocol: rules.protocol,
+            window: rules.window,
+            leader_views: rules.leader_views,
+            last_node: seats.iter().map(|it| it.node.id).max().unwrap_or_default(),
+            seats,
+            coin_key,
+            payers: rules.payers,
+            mirrors: Mirrors::default(),
+            first_leader: ValidatorId(0),
+            keep_from: Slot(0),
+            extension,
+        };
+        terms.amend(rules.protocol, |it| it.parties = rules.parties);
+        let bytes = codec::encode(&terms);
+        Self { terms, bytes, hash: committee.id(), signers: committee.clone() }
     }
 }
 
@@ -113,251 +328,7 @@ pub struct Cluster {
     pub(crate) lineage: Lineage,
 }
 
-#[derive(Deserialize)]
-struct Versioned {
-    version: u32,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct ClusterFile {
-    version: u32,
-    fingerprint: Digest,
-    epoch: u64,
-    #[serde(with = "blob")]
-    coin_key: Bytes,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    agree: Option<u8>,
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    former_mirrors: BTreeSet<NodeId>,
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    former_mirror_names: BTreeSet<String>,
-    rules: SharedRules,
-    validator: Vec<Entry>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    added_seat: Vec<AddedSeat>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    payer: Vec<Payer>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    party: Vec<Party>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    mirror: Vec<MirrorTable>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    address: Vec<AddressTable>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    handover: Vec<HandoverTable>,
-}
-
-/// The rules, without the rates that the file lists with each validator.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SharedRules {
-    #[serde(default, skip_serializing_if = "Protocol::is_default")]
-    protocol: Protocol,
-    window: u8,
-    leader_views: u8,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    refuse_other_topics: bool,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    key_retention: Option<KeyRetention>,
-    quota: Quota,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Entry {
-    id: usize,
-    name: String,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    contact: String,
-    peer: String,
-    client: String,
-    #[serde(with = "fixed")]
-    signing_key: [u8; 32],
-    #[serde(with = "fixed")]
-    voting_key: [u8; 96],
-    #[serde(with = "fixed")]
-    possession: [u8; 48],
-    #[serde(default, skip_serializing_if = "LaneRates::is_empty")]
-    quota: LaneRates,
-}
-
-/// The rates of a seat that no founder has held (rule H12).
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AddedSeat {
-    seat: ValidatorId,
-    quota: LaneRates,
-}
-
-/// One `[[mirror]]` table of a cluster file, not yet checked.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct MirrorTable {
-    id: NodeId,
-    name: String,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
-    contact: String,
-    peer: String,
-    client: String,
-    #[serde(with = "fixed")]
-    signing_key: [u8; 32],
-    /// Its `[[mirror.shard]]` tables, which have the same keys.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    shard: Vec<MirrorTable>,
-}
-
-impl From<MirrorTable> for Mirror {
-    fn from(table: MirrorTable) -> Self {
-        let MirrorTable { id, name, contact, peer, client, signing_key, shard } = table;
-        let (operator, addresses) = (Operator { name, contact }, Addresses { peer, client });
-        let shards = shard.into_iter().map(Self::from);
-        let shards = shards.map(|Self { node, signing_key, .. }| Shard { node, signing_key });
-        Self { node: Node { id, operator, addresses }, signing_key, shards: shards.collect() }
-    }
-}
-
-impl From<Mirror> for MirrorTable {
-    fn from(
-        Mirror { node: Node { id, operator, addresses }, signing_key, shards }: Mirror,
-    ) -> Self {
-        let (Operator { name, contact }, Addresses { peer, client }) = (operator, addresses);
-        let shard = shards.into_iter().map(|it| Mirror::new(it.node, it.signing_key).into());
-        Self { id, name, contact, peer, client, signing_key, shard: shard.collect() }
-    }
-}
-
 impl Cluster {
-    /// Reads the file at `path`, and checks every key and address in it.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::parse(path, &require_text(path, IF_MISSING)?)
-    }
-
-    /// The same for the `text` that was read from `path`.
-    pub fn parse(path: &Path, text: &str) -> Result<Self, FileError> {
-        let Versioned { version } = parse_toml(path, text)?;
-        if version != VERSION {
-            let problem = format!("`version` is {version}, and this program reads {VERSION}");
-            return Err(FileError::new(path, problem, "use the release that wrote the file"));
-        }
-        let ClusterFile {
-            fingerprint,
-            epoch,
-            coin_key,
-            agree,
-            former_mirrors,
-            former_mirror_names,
-            rules,
-            validator,
-            added_seat,
-            payer,
-            party,
-            mirror,
-            address,
-            handover,
-            ..
-        } = parse_toml(path, text)?;
-
-        let SharedRules {
-            protocol,
-            window,
-            leader_views,
-            refuse_other_topics,
-            key_retention,
-            quota,
-        } = rules;
-        let payers = Payers::new(payer).map_err(|error| FileError::new(path, error, FRESH_COPY))?;
-        let parties = Parties::new(party, refuse_other_topics)
-            .map_err(|error| FileError::new(path, error, FRESH_COPY))?;
-        if key_retention.is_some() != protocol.has_timestamps() {
-            let problem = "`key_retention` belongs in a file with `protocol = 5`, and in no other";
-            return Err(FileError::new(path, problem, FRESH_COPY));
-        }
-        let mut rules = Rules {
-            protocol,
-            window,
-            leader_views,
-            default_quota: quota,
-            lane_rates: BTreeMap::new(),
-            payers,
-            key_retention: key_retention.unwrap_or_default(),
-            parties,
-        };
-        let (mut members, mut addresses, mut operators) = (Vec::new(), Vec::new(), Vec::new());
-        for (place, entry) in validator.into_iter().enumerate() {
-            let Entry {
-                id,
-                name,
-                contact,
-                peer,
-                client,
-                signing_key,
-                voting_key,
-                possession,
-                quota,
-            } = entry;
-            if id != place {
-                let problem = format!("`id` is {id} where validator {place} should be");
-                return Err(FileError::new(path, problem, "list all validators in order, from 0"));
-            }
-            let reach = Addresses { peer, client };
-            reach.check().map_err(|(key, remedy)| {
-                FileError::new(path, format!("`{key}` of validator {id} is no address"), remedy)
-            })?;
-            let operator = Operator { name, contact };
-            operator.check().map_err(|(key, remedy)| {
-                FileError::new(path, format!("`{key}` of validator {id} is malformed"), remedy)
-            })?;
-            if !quota.is_empty() {
-                rules.lane_rates.insert(ValidatorId(id as u16), quota);
-            }
-            members.push(Member { signing_key, voting_key, possession });
-            operators.push(operator);
-            addresses.push(reach);
-        }
-        for AddedSeat { seat, quota } in added_seat {
-            let is_added = (members.len()..*Thresholds::SIZES.end()).contains(&seat.index());
-            if !is_added || rules.lane_rates.insert(seat, quota).is_some() {
-                let problem = format!(
-                    "seat {seat} of an `[[added_seat]]` is repeated, or is none that a charter can add"
-                );
-                return Err(FileError::new(
-                    path,
-                    problem,
-                    "list each seat once, and give a founder's `quota` in its `[[validator]]`",
-                ));
-            }
-        }
-        let committee = Committee::new(Membership { epoch, rules, members, coin_key });
-        let committee = committee.map_err(|error| {
-            let remedy = match error {
-                CommitteeError::Rule {
-                    key: "protocol" | "window" | "leader_views" | "key_retention",
-                    ..
-                } => FRESH_COPY,
-                CommitteeError::Rule { .. } | CommitteeError::LaneRate { .. } => {
-                    "set it so in every copy of this file"
-                }
-                _ => FRESH_COPY,
-            };
-            FileError::new(path, error, remedy)
-        })?;
-        if committee.id() != fingerprint {
-            let problem = "`fingerprint` does not match: `epoch`, `protocol`, `window`, \
-                           `leader_views`, `key_retention` or a key has been changed";
-            return Err(FileError::new(path, problem, FRESH_COPY));
-        }
-        let mirrors = mirror.into_iter().map(Mirror::from).collect();
-        Self {
-            former_mirrors,
-            former_mirror_names,
-            ..Self::new(Arc::new(committee), addresses, operators)
-        }
-        .with_mirrors(mirrors, agree.unwrap_or(0))
-        .and_then(|cluster| cluster.with_tables(handover, address))
-        .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))
-    }
-
     /// A cluster without mirrors.
     pub fn new(
         committee: Arc<Committee>,
@@ -373,112 +344,5 @@ impl Cluster {
             former_mirror_names: BTreeSet::new(),
             lineage: Lineage::default(),
         }
-    }
-
-    /// The same validators with these `mirrors`, or else what is wrong with the list and the remedy. An
-    /// `agree` of 0 means that readers rely on no mirror.
-    pub fn with_mirrors(self, mirrors: Vec<Mirror>, agree: u8) -> Result<Self, (String, String)> {
-        let members = &self.committee.membership().members;
-        let mut names = BTreeSet::from_iter(self.operators.iter().map(|it| &it.name));
-        let mut ports =
-            BTreeSet::from_iter(self.addresses.iter().flat_map(|it| [&it.peer, &it.client]));
-        for (node, signing_key) in mirrors.iter().flat_map(Mirror::nodes) {
-            let wrong = |key: &str, problem: &str, remedy: &str| {
-                Err((format!("`{key}` of mirror {} {problem}", node.id), remedy.to_owned()))
-            };
-            if let Err((key, remedy)) = node.check() {
-                return wrong(key, "is malformed", remedy);
-            }
-            if usize::from(node.id.0) < members.len() {
-                return wrong(
-                    "id",
-                    "is a validator's",
-                    &format!("number mirrors from {}", members.len()),
-                );
-            }
-            if members.iter().any(|it| it.signing_key == *signing_key) {
-                return wrong(
-                    "signing_key",
-                    "is a validator's",
-                    "give the mirror a key of its own",
-                );
-            }
-            if !names.insert(&node.operator.name) {
-                return wrong("name", "is another node's", "give each node a name of its own");
-            }
-            for (key, port) in [("peer", &node.addresses.peer), ("client", &node.addresses.client)]
-            {
-                if !ports.insert(port) || node.addresses.are_one_port() {
-                    return wrong(key, "is listed twice", "give each node two ports of its own");
-                }
-            }
-        }
-        let remedy = "correct `agree` or the `[[mirror]]` tables";
-        let mirrors = Mirrors::new(mirrors, agree).map_err(|it| (it.to_string(), remedy.into()))?;
-        Ok(Self { mirrors, ..self })
-    }
-
-    /// Where the validator or mirror `id` is reached in epoch 0.
-    pub fn addresses_mut(&mut self, id: NodeId) -> Option<&mut Addresses> {
-        self.addresses.get_mut(usize::from(id.0)).or_else(|| self.mirrors.addresses_mut(id))
-    }
-
-    /// The text of its cluster file.
-    pub fn to_toml(&self) -> String {
-        let Membership { epoch, rules, members, coin_key } = self.committee.membership().clone();
-        let Rules {
-            protocol,
-            window,
-            leader_views,
-            default_quota: quota,
-            lane_rates,
-            payers,
-            key_retention,
-            parties,
-        } = rules;
-        let key_retention = protocol.has_timestamps().then_some(key_retention);
-        let refuse_other_topics = parties.refuses_other_topics();
-        let rules = SharedRules {
-            protocol,
-            window,
-            leader_views,
-            refuse_other_topics,
-            key_retention,
-            quota,
-        };
-        let entry = |(id, Member { signing_key, voting_key, possession }): (usize, Member)| {
-            let Addresses { peer, client } = self.addresses[id].clone();
-            let Operator { name, contact } = self.operators[id].clone();
-            let quota = lane_rates.get(&ValidatorId(id as u16)).copied().unwrap_or_default();
-            Entry { id, name, contact, peer, client, signing_key, voting_key, possession, quota }
-        };
-        let added = lane_rates.range(ValidatorId(members.len() as u16)..);
-        let added_seat = added.map(|(&seat, &quota)| AddedSeat { seat, quota }).collect();
-        let validator = members.into_iter().enumerate().map(entry).collect();
-        let fingerprint = self.committee.id();
-        let (version, payer) = (VERSION, payers.into());
-        let agree = self.mirrors.agree().map(|agree| agree as u8);
-        let mirror = self.mirrors.iter().cloned().map(MirrorTable::from).collect();
-        let file = ClusterFile {
-            version,
-            fingerprint,
-            epoch,
-            coin_key,
-            agree,
-            former_mirrors: self.former_mirrors.clone(),
-            former_mirror_names: self.former_mirror_names.clone(),
-            rules,
-            validator,
-            added_seat,
-            payer,
-            party: parties.iter().cloned().collect(),
-            mirror,
-            address: self.lineage.address_tables(),
-            handover: self.lineage.handover_tables(),
-        };
-        format!(
-            "# A Tidelog cluster. It holds no secret. Only validators' names, contacts, addresses and quotas, and the mirrors, may be edited.\n\n{}",
-            toml::to_string(&file).expect("the file is made of strings, numbers and tables")
-        )
     }
 }

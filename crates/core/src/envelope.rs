@@ -7,7 +7,7 @@ use bytes::{BufMut, Bytes};
 
 use crate::envelope_frame::{Frame, Kind, MAGIC};
 use crate::topic_list::TopicList;
-use crate::{MAX_TRANSACTION_BYTES, PaymentError, SlotTime, Timestamp};
+use crate::{MAX_TRANSACTION_BYTES, PaymentError, SlotTime, Timestamp, envelope_limits};
 
 /// A transaction that is a well-formed envelope, and is not sealed. Clones share its bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,11 +18,11 @@ pub struct Envelope {
 
 impl Envelope {
     /// The longest key.
-    pub const MAX_KEY_BYTES: usize = 1024;
+    pub const MAX_KEY_BYTES: usize = envelope_limits::MAX_KEY_BYTES;
     /// The most topics.
-    pub const MAX_TOPICS: usize = 8;
+    pub const MAX_TOPICS: usize = envelope_limits::MAX_TOPICS;
     /// The longest topic.
-    pub const MAX_TOPIC_BYTES: usize = 64;
+    pub const MAX_TOPIC_BYTES: usize = envelope_limits::MAX_TOPIC_BYTES;
 
     /// The payment of `data` under `key`. The order of `topics` and repeats among them make no
     /// difference, so one request always gives the same bytes.
@@ -103,14 +103,12 @@ impl Envelope {
 
     /// Succeeds if an envelope can have `key`.
     pub fn check_key(key: &[u8]) -> Result<(), PaymentError> {
-        let fits = (1..=Self::MAX_KEY_BYTES).contains(&key.len());
-        fits.then_some(()).ok_or(PaymentError::Key(key.len()))
+        envelope_limits::check_key(key)
     }
 
     /// Succeeds if a payment can have `topic`.
     pub fn check_topic(topic: &[u8]) -> Result<(), PaymentError> {
-        let fits = (1..=Self::MAX_TOPIC_BYTES).contains(&topic.len());
-        fits.then_some(()).ok_or(PaymentError::Topic(topic.len()))
+        envelope_limits::check_topic(topic)
     }
 
     /// All of it, which is the transaction.

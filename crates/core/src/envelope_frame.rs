@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use bytes::Buf;
 
+use crate::envelope_limits::check_key;
 use crate::topic_list::TopicList;
-use crate::{Envelope, SlotTime, Timestamp};
+use crate::{SlotTime, Timestamp};
 
 /// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
 pub const MAGIC: &[u8; 8] = b"\xfftidekey";
@@ -77,7 +78,7 @@ impl Frame {
         let mut key_bytes = 0;
         if !kind.is_sealed() {
             key_bytes = rest.try_get_u16().ok()?.into();
-            Envelope::check_key(rest.split_off(..key_bytes)?).ok()?;
+            check_key(rest.split_off(..key_bytes)?).ok()?;
         }
         let key_end = transaction.len() - rest.len();
         let is_sound = match kind {

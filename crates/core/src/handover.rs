@@ -130,7 +130,7 @@ impl Handover {
         first.tips.iter_mut().for_each(|tip| tip.generation = Generation::start_of(terms.epoch));
         first.fences = Fences::of_all(thresholds, number);
         first.accounts = self.accounts.clone();
-        first.clocks = Clocks::inherited(&last, thresholds.n);
+        first.clocks = Clocks::inherited(last.minute, thresholds.n);
         let has_table = terms.protocol.is_signed_only() || !self.accounts.is_empty();
         first.block = Block {
             number,

@@ -1,9 +1,10 @@
 //! How a batch is named: by its header (rule F5), and by its place in a lane.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Beat, BlockNumber, Digest, Generation, Hasher, Height, MAX_BATCH_BYTES, NodeId,
+    Batch, Beat, BlockNumber, Digest, Generation, Hasher, Height, Invalid, MAX_BATCH_BYTES, NodeId,
     PayerHeader, PayerPart, Timestamp, ValidatorId,
 };
 
@@ -277,5 +278,24 @@ impl Tip {
     pub fn hash_into(&self, hasher: Hasher) -> Hasher {
         let Self { lane, generation, height, digest } = self;
         hasher.number(lane.0).number(generation.0).number(height.0).digest(digest)
+    }
+}
+
+impl Batch {
+    /// Reads `bytes` as the batch of `header`, which they are already known to be. For bytes from
+    /// somebody else, use [`check`](crate::check).
+    pub fn framed(header: &Header, bytes: Bytes) -> Result<Self, Invalid> {
+        if !header.is_well_formed() {
+            return Err(Invalid::Header);
+        }
+        let fits = bytes.len() == header.length as usize;
+        fits.then_some(Self { bytes, count: header.count }).ok_or(Invalid::Length)
+    }
+}
+
+impl PayerHeader {
+    /// The two roots.
+    pub fn commitment(&self) -> Commitment {
+        Commitment { root: self.root, prints: self.prints }
     }
 }

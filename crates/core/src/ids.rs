@@ -143,11 +143,6 @@ impl Peer {
     pub fn chunk(self) -> ValidatorId {
         self.seat().unwrap_or_default()
     }
-
-    /// Which chunk that is, of a batch with this `code`.
-    pub fn chunk_under(self, code: crate::Thresholds) -> ValidatorId {
-        code.chunk_of(self.chunk())
-    }
 }
 
 impl From<ValidatorId> for Peer {

@@ -16,7 +16,7 @@ use hkdf::HkdfExtract;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-use crate::signing::parse_key;
+use crate::signature::parse_key;
 use crate::view_key::expand;
 use crate::{Digest, Hasher, PayerPublicKey, Signature, ViewKey, ViewPublicKey};
 

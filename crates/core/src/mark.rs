@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Account, Block, Digest, Hasher, Header, KeyNumber, Payers, merkle};
+use crate::{Account, Digest, Hasher, Header, KeyNumber, Payers, merkle};
 
 /// What the leaf of a batch that counts holds beside its header's digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,16 +66,6 @@ pub enum SlotKind {
 }
 
 impl SlotKind {
-    /// That of `header` in `block`, which has marked it or not.
-    pub fn of(block: &Block, header: &Header, is_marked: bool) -> Self {
-        match header.payer() {
-            Some(payer) if is_marked => Self::Counted(payer.part.account),
-            Some(_) => Self::Stale,
-            None if block.accounts_root.is_some() => Self::Plain,
-            None => Self::Legacy,
-        }
-    }
-
     /// Who pays in such a slot.
     pub fn account(self) -> Option<Account> {
         if let Self::Counted(account) = self { Some(account) } else { None }

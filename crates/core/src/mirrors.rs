@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::fixed;
-use crate::signing::parse_key;
+use crate::signature::parse_key;
 use crate::{Addresses, Node, NodeId};
 
 /// One mirror.

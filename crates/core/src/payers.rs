@@ -9,7 +9,7 @@ use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::byte_array;
-use crate::signing::parse_key;
+use crate::signature::parse_key;
 use crate::{Account, Digest, Hasher, KeyNumber, Signature, is_name};
 
 byte_array! {

@@ -6,8 +6,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
+use crate::envelope_limits::LONGEST_LIFETIME;
 use crate::topic_list::TopicList;
-use crate::{Envelope, MAX_TRANSACTION_BYTES, Slot};
+use crate::{Envelope, MAX_TRANSACTION_BYTES, PaymentError, Slot};
 
 /// No text in UTF-8 starts like this, and random bytes do so once in 2⁶⁴.
 const MAGIC: &[u8; 8] = b"\xfftidepay";
@@ -25,7 +26,7 @@ pub struct Validity {
 
 impl Validity {
     /// The longest lifetime, and so the most slots that a reader has to remember.
-    pub const LONGEST: u16 = 32_768;
+    pub const LONGEST: u16 = LONGEST_LIFETIME;
 
     /// The `lifetime` slots after `head`, which should be a slot that was ordered just now.
     pub fn after(head: Slot, lifetime: u16) -> Self {
@@ -41,28 +42,6 @@ impl Validity {
     pub fn contains(self, slot: Slot) -> bool {
         (1..=Self::LONGEST).contains(&self.lifetime) && (self.first()..=self.expiry).contains(&slot)
     }
-}
-
-/// Why a payment cannot be made.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PaymentError {
-    /// It could never count.
-    #[error("a lifetime must be 1 to {most} slots, and this is {0}", most = Validity::LONGEST)]
-    Lifetime(u16),
-    /// The key is empty or too long.
-    #[error("a key must have 1 to {most} bytes, and this has {0}", most = Payment::MAX_KEY_BYTES)]
-    Key(usize),
-    /// There are too many topics.
-    #[error("a payment may have up to {most} topics, and this has {0}", most = Payment::MAX_TOPICS)]
-    Topics(usize),
-    /// A topic is empty or too long.
-    #[error("a topic must have 1 to {most} bytes, and this has {0}", most = Payment::MAX_TOPIC_BYTES)]
-    Topic(usize),
-    /// It does not fit a transaction.
-    #[error(
-        "a payment may have {MAX_TRANSACTION_BYTES} bytes with its key and topics, and this has {0}"
-    )]
-    Size(usize),
 }
 
 /// A transaction that is a well-formed envelope. Clones share its bytes.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockNumber, Checkpoint, Digest, Hasher, Minute, Timestamp, Tip, ValidatorId, View};
+use crate::{BlockNumber, Digest, Hasher, Minute, Slot, Timestamp, Tip, ValidatorId, View};
 
 /// One proposer's proposal in one view, as its votes name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -120,5 +120,22 @@ impl Statement {
             Self::MirrorsAt { list, time } => kind(13).digest(list).number(*time),
         }
         .finish()
+    }
+}
+
+/// The tree over a prefix of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Checkpoint {
+    /// The length of the prefix: the first slot that it does not cover.
+    pub slots: Slot,
+    /// The root of the tree.
+    pub root: Digest,
+}
+
+impl Checkpoint {
+    /// What its checkpoint acks sign.
+    pub fn statement(&self) -> Statement {
+        Statement::Checkpoint(*self)
     }
 }

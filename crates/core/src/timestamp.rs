@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use crate::Minute;
+use crate::{Minute, TimeError};
 
 /// Milliseconds since 1970 in UTC, without leap seconds. Proofs have the number, and people see it
 /// in RFC 3339.
@@ -17,20 +17,6 @@ use crate::Minute;
 )]
 #[serde(try_from = "u64", into = "u64")]
 pub struct Timestamp(u64);
-
-/// Why a text or a number is no time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum TimeError {
-    /// It is not in RFC 3339.
-    #[error(
-        "write a time with its zone, as in 2027-01-08T09:00:00Z or 2027-01-08T09:00+01:00, or a date for \
-         its midnight in UTC"
-    )]
-    Malformed,
-    /// RFC 3339 cannot write it.
-    #[error("a time must be before the year 10000")]
-    TooLate,
-}
 
 const NANOS_PER_MILLI: u128 = 1_000_000;
 

@@ -2,7 +2,8 @@
 
 use bytes::{Buf, BufMut};
 
-use crate::{Envelope, PaymentError};
+use crate::PaymentError;
+use crate::envelope_limits::{MAX_TOPICS, check_topic};
 
 /// The bytes of a list that [`TopicList::skip`] has accepted.
 #[derive(Clone, Copy)]
@@ -14,10 +15,10 @@ impl<'a> TopicList<'a> {
         let mut topics: Vec<&[u8]> = given.iter().map(T::as_ref).collect();
         topics.sort_unstable();
         topics.dedup();
-        if topics.len() > Envelope::MAX_TOPICS {
+        if topics.len() > MAX_TOPICS {
             return Err(PaymentError::Topics(topics.len()));
         }
-        topics.iter().try_for_each(|topic| Envelope::check_topic(topic))?;
+        topics.iter().try_for_each(|topic| check_topic(topic))?;
         Ok(topics)
     }
 
@@ -36,13 +37,11 @@ impl<'a> TopicList<'a> {
 
     /// Moves `rest` past the list that it starts with, or fails if that is malformed.
     pub fn skip(rest: &mut &[u8]) -> Option<()> {
-        let count = rest.try_get_u8().ok().filter(|it| usize::from(*it) <= Envelope::MAX_TOPICS)?;
+        let count = rest.try_get_u8().ok().filter(|it| usize::from(*it) <= MAX_TOPICS)?;
         // Not `&[]`: its address is unmapped, which makes glibc's `memcmp` very slow with AVX-512.
         let mut last = None;
         for _ in 0..count {
-            last = Some(
-                take(rest).filter(|it| Some(*it) > last && Envelope::check_topic(it).is_ok())?,
-            );
+            last = Some(take(rest).filter(|it| Some(*it) > last && check_topic(it).is_ok())?);
         }
         Some(())
     }

@@ -4,25 +4,9 @@ use bytes::Bytes;
 
 use crate::coding::{codeword_rows, root_of};
 use crate::{
-    Batch, FingerprintedChunk, Header, Layout, Thresholds, VerifiedChunk, erasure, row_tree,
+    Batch, FingerprintedChunk, Header, Invalid, Layout, Thresholds, VerifiedChunk, erasure,
+    row_tree,
 };
-
-/// Why bytes are not the batch that a header names.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Invalid {
-    /// No honest validator votes for such a header, so it is in no log.
-    #[error("the batch's header is not well formed")]
-    Header,
-    /// Too few or too many bytes.
-    #[error("the batch does not have its header's length")]
-    Length,
-    /// The bytes code to other chunks.
-    #[error("the batch does not code to its header's root")]
-    Root,
-    /// The header's `prints` is not over a codeword of rows.
-    #[error("the batch does not have its header's fingerprints")]
-    Prints,
-}
 
 /// What the log holds at a slot: the batch, or the mark that it is invalid and empty.
 pub type Verdict = Result<Batch, Invalid>;

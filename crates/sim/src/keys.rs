@@ -18,17 +18,8 @@ use tidelog_core::{
     Thresholds, ValidatorId, ValidatorSet, Verifier, View, Vote, deal,
 };
 
-use crate::Shape;
 use crate::machines::{cost, spend};
-
-/// Which signatures a cluster uses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Signatures {
-    /// Tags that behave like signatures.
-    Modelled,
-    /// Ed25519 and BLS, as in production.
-    Real,
-}
+use crate::{Shape, Signatures};
 
 /// Every secret of a cluster. Only the simulator holds this.
 #[derive(Clone)]

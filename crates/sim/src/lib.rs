@@ -55,7 +55,6 @@ pub use chaos::{
     play_restoring, play_time,
 };
 pub use cluster::{Cluster, Cut, EarlierRelease, Scatterer};
-pub use keys::Signatures;
 pub use machines::Machine;
 pub use network::{Conditions, Packet, Payload};
 pub use rehearsal::rehearse;
@@ -65,5 +64,5 @@ pub use seeds::{
     play_all_mirrors, play_all_mirrors_and_handovers, play_all_old_disks, play_all_parking,
     play_all_payers, play_all_resizes, play_all_restoring, play_all_time,
 };
-pub use shape::Shape;
+pub use shape::{Shape, Signatures};
 pub use world::MirrorTraffic;

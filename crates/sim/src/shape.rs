@@ -6,8 +6,6 @@ use tidelog_core::{Digest, NodeId, Protocol, Rules, Thresholds, ValidatorId};
 use tidelog_protocol::Tuning;
 use tidelog_store::{ArchiveKey, Settings};
 
-use crate::Signatures;
-
 /// All that is fixed for the life of a [`Cluster`](crate::Cluster).
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -147,4 +145,13 @@ impl Shape {
             ..Settings::new(Digest::ZERO, id, self.thresholds())
         }
     }
+}
+
+/// Which signatures a cluster uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signatures {
+    /// Tags that behave like signatures.
+    Modelled,
+    /// Ed25519 and BLS, as in production.
+    Real,
 }

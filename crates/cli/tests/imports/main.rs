@@ -10,7 +10,7 @@ use petgraph::graphmap::DiGraphMap;
 use crate::graph::Crate;
 
 /// The crates that still have circles. Every other crate is checked, and so is any new one.
-const WITH_CIRCLES: [&str; 4] = ["api", "core", "net", "sim"];
+const WITH_CIRCLES: [&str; 1] = ["sim"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 7] =
     ["dispersal", "agreement", "ledger", "recovery", "handover", "retrieval", "mirroring"];

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
-use bytes::Bytes;
 use tidelog_core::{NodeId, Thresholds};
 
+use super::action::Action;
 use super::budget::{Budget, Rate};
 use super::grants::Grants;
 use super::parameters::*;
@@ -72,40 +72,6 @@ impl Path {
     /// A peer can claim any round trip, but none that is real is longer.
     fn round_trip(&self) -> Duration {
         self.out.round_trip(&self.back).unwrap_or_default().min(DRAIN)
-    }
-}
-
-/// What the mesh is to do.
-#[derive(Debug, PartialEq)]
-pub enum Action {
-    /// Write this part of an upload to the bulk connection.
-    Send(NodeId, Bytes),
-    /// Report that the upload with this tag has no more parts waiting.
-    Uploaded(NodeId, u64),
-    /// Write a stamp to the control connection now.
-    Stamp(NodeId),
-    /// Ask the kernel what it has sent to a peer, and call [`Pacing::on_packets`].
-    Count(NodeId),
-    /// Have the kernel send to a peer no faster than so many bytes a second.
-    Limit {
-        /// The peer.
-        to: NodeId,
-        /// On the connection for chunks.
-        chunks: f64,
-        /// On that for downloads.
-        bulk: f64,
-    },
-}
-
-impl Action {
-    /// The peer that it is about.
-    pub fn peer(&self) -> NodeId {
-        let (Self::Send(to, _)
-        | Self::Uploaded(to, _)
-        | Self::Stamp(to)
-        | Self::Count(to)
-        | Self::Limit { to, .. }) = self;
-        *to
     }
 }
 

@@ -18,6 +18,7 @@
 //! | `per_peer` | the table in which they keep what they know of each peer |
 //! | `parameters` | the table of all their constants |
 
+mod action;
 mod budget;
 mod capacity;
 mod grants;
@@ -29,6 +30,7 @@ mod stamp;
 mod unreported;
 mod uploads;
 
-pub use machine::{Action, Bandwidth, Pacing};
+pub use action::Action;
+pub use machine::{Bandwidth, Pacing};
 pub use stamp::Stamp;
 pub use uploads::Upload;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidelog_core::NodeId;
 
-use super::machine::Action;
+use super::action::Action;
 use super::parameters::LAGGARDS_TURN;
 use super::per_peer::PerPeer;
 

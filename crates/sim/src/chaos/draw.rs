@@ -8,7 +8,6 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::{LaneRates, ValidatorId};
 use tidelog_store::ReadFault;
 
-use super::nemesis::Theme;
 use crate::lies::Lie;
 use crate::{Conditions, EarlierRelease, Shape, Signatures};
 
@@ -252,4 +251,19 @@ pub(super) fn lies(shape: &Shape, rng: &mut ChaCha8Rng) -> Vec<Lie> {
         .chain(odds)
         .chain(of_handovers.into_iter().filter(|_| shape.hands_over));
     odds.filter(|(_, odds)| rng.random_bool(*odds)).map(|(lie, _)| lie).collect()
+}
+
+/// What a phase is about.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Theme {
+    /// Any faults, as long as liars and harmed disks together stay within f.
+    Mixed,
+    /// One validator falls behind again and again, with few other faults to slow the rest.
+    Laggard,
+    /// Disks are replaced in turn, with few other faults and no other harm to disks.
+    Replacements,
+    /// Anybody may be wiped, on top of any other faults.
+    TooManyWipes,
+    /// One validator has [ailments](super::ailments), with few other faults.
+    Ailing,
 }

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::View;
 use tidelog_store::MemoryDisk;
 
-use super::draw::{self, one_of};
+use super::draw::{self, Theme, one_of};
 use super::topics::Topic;
 use crate::lies::Lie;
 use crate::network::{Fate, ObstacleId};
@@ -71,21 +71,6 @@ const FAULTS: [(Fault, &str); 18] = [
     (Fault::NewLies, "new-lies"),
     (Fault::SwitchVoteOnly, "switch-vote-only"),
 ];
-
-/// What a phase is about.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Theme {
-    /// Any faults, as long as liars and harmed disks together stay within f.
-    Mixed,
-    /// One validator falls behind again and again, with few other faults to slow the rest.
-    Laggard,
-    /// Disks are replaced in turn, with few other faults and no other harm to disks.
-    Replacements,
-    /// Anybody may be wiped, on top of any other faults.
-    TooManyWipes,
-    /// One validator has [ailments](super::ailments), with few other faults.
-    Ailing,
-}
 
 #[derive(Debug)]
 enum Remedy {

@@ -9,6 +9,7 @@ mod handovers;
 mod impersonation;
 mod mirrors;
 mod paying;
+mod scatterer;
 mod scattering;
 mod settling;
 mod time;
@@ -24,7 +25,7 @@ use tidelog_node::reading::LogStores;
 use tidelog_protocol::{Input, Summary, retrieval};
 
 pub use self::damage::Cut;
-pub use self::scattering::Scatterer;
+pub use self::scatterer::Scatterer;
 pub use self::upgrade::EarlierRelease;
 use crate::world::{Host, World};
 use crate::{Outcome, Request, Shape};

@@ -2,7 +2,6 @@
 //!
 //! It learns what has counted from the checker's model, and so needs no answers.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -12,30 +11,8 @@ use tidelog_core::{
 };
 
 use super::Cluster;
+use super::scatterer::Scatterer;
 use crate::payers::{FIRST_KEY, signer};
-
-/// One copy of such a payer. Copies of one account sign rivals, and never the same key.
-#[derive(Clone, Debug)]
-pub struct Scatterer {
-    account: Account,
-    client: u64,
-    /// Its stream at each validator that it has used.
-    streams: BTreeMap<ValidatorId, CallId>,
-    calls: u64,
-    /// What it has signed on top of the account's chain, lowest first.
-    uncounted: VecDeque<SignedBatch>,
-}
-
-impl Scatterer {
-    /// The batches that it has signed and that may still count, lowest first, as of its last look.
-    pub fn uncounted(&self) -> Vec<SignedBatch> {
-        self.uncounted.iter().cloned().collect()
-    }
-
-    pub(crate) fn account(&self) -> Account {
-        self.account
-    }
-}
 
 impl Cluster {
     /// A payer of `account` that has signed nothing yet.

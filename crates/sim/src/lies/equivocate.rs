@@ -22,8 +22,8 @@ use tidelog_protocol::{Input, Outgoing};
 
 use super::false_clock::any_timestamp;
 use super::forger::Forger;
-use super::liar::{Context, Strategy};
 use super::pool::keep;
+use super::strategy::{Context, Strategy};
 
 /// How many rival proposals are remembered.
 const RIVALS: usize = 16;

@@ -8,7 +8,7 @@ use tidelog_core::{Beat, HeaderPart, Timestamp};
 use tidelog_protocol::wire::{ClockReport, LinkMessage, Message};
 use tidelog_protocol::{ClockReading, Input, Outgoing};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 use crate::clocks::shifted;
 
 const DAY: i64 = 86_400_000;

@@ -16,7 +16,7 @@ use tidelog_protocol::wire::{
     RoundTrips, SignedHeader, Stamp, ViewMessage,
 };
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 const WAVE_EVERY: Duration = Duration::from_millis(40);
 const WAVE: usize = 12;

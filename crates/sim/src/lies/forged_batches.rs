@@ -10,8 +10,8 @@ use tidelog_core::{
 };
 
 use super::false_clock::any_timestamp;
-use super::liar::Context;
 use super::miscoding::{Flaws, Miscoding, misframe};
+use super::strategy::Context;
 use crate::counting::TOPICS;
 
 /// A payer's header, and how to code the batch that goes with it.

@@ -15,7 +15,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Input, Outgoing};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 /// Says when a lie is due again.
 #[derive(Default)]

@@ -12,8 +12,8 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Input, Outgoing};
 
-use super::liar::{Context, Strategy};
 use super::reports::{claim_to_be_ahead, is_help};
+use super::strategy::{Context, Strategy};
 
 /// What both lies make of anything that the orderer says.
 fn scheme(cx: &mut Context, mut outgoing: Outgoing) -> Option<Outgoing> {

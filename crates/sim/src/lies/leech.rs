@@ -14,7 +14,7 @@ use tidelog_protocol::wire::{
     AgreementMessage, LedgerMessage, Message, RecoveryMessage, ViewMessage,
 };
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 /// Often enough to use up each peer's budget of requests as it refills (rule M5).
 const ASK_EVERY: Duration = Duration::from_millis(20);

@@ -4,7 +4,7 @@ use tidelog_api::submit_response::Outcome;
 use tidelog_api::{CarryResponse, SubmitResponse, Window, carry_response};
 use tidelog_protocol::{CarryNews, Event, Input, Refusal};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 use super::{Lie, Misbehaviour};
 
 /// Changes what the client port answers.

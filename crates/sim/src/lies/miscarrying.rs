@@ -8,7 +8,7 @@ use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId};
 
 use super::Misbehaviour;
 use super::false_carrying::STALE_PROOF;
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 pub(super) const TRICKS: &[&str] = &[
     "reordered batch",

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Input, Outgoing};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 /// Disperses to a bare quorum, of which it is a member that will not serve its chunk. The quorum
 /// changes now and then, since a dead member would stop the lie.

@@ -15,7 +15,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Event, Input, Outgoing, Refusal};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 /// How long it waits for votes before it offers the batch again.
 const GATHER: Duration = Duration::from_secs(1);

@@ -19,8 +19,8 @@ use tidelog_protocol::wire::{
 
 use super::false_marks::falsify_marks;
 use super::forger::{Forger, made_up_block};
-use super::liar::{Context, Strategy};
 use super::pool::{Role, keep};
+use super::strategy::{Context, Strategy};
 
 /// How long it waits for what a forgery takes, before it draws another.
 const LONGEST_WAIT: Duration = Duration::from_millis(1500);

@@ -11,7 +11,7 @@ use tidelog_protocol::wire::{
 };
 use tidelog_protocol::{Input, Outgoing};
 
-use super::liar::{Context, Strategy};
+use super::strategy::{Context, Strategy};
 
 const NEAR: Duration = Duration::ZERO;
 
