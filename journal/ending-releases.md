@@ -2,6 +2,8 @@
 
 **Every voter keeps its share for good, and a new disk restores only its own shares. Validators learn from each other which slots earlier programs may have released, so the upgrade needs no operator.**
 
+The negotiation [was deleted later](deleting-old-mechanisms.md#the-legacy-slots), once a cut-over bounded those slots.
+
 ## The problem
 
 [Restoring by chunks](restoring-by-chunks.md) says why a lost disk must not cost the whole log, and why that ends releases. That build was never released, and could drop the old formats.

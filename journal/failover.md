@@ -4,6 +4,8 @@ A gateway **stays at home within a window that home sets, moves only what it has
 overtaken validator has stopped delivering.** The rule is one paragraph, at the top of
 [routing/mod.rs](../crates/client/src/routing/mod.rs), and its constants are [in one file](../crates/client/src/routing/parameters.rs).
 
+The comparison of slow validators, the sampling of links and the retry budget [were deleted later](deleting-old-mechanisms.md).
+
 ## The problem
 
 The rule of 0.1 measured each validator's delay, and shifted load to whoever seemed quickest. That worked for clients with
