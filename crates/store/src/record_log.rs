@@ -4,7 +4,7 @@
 //! for. But a record that was synced and cannot be read is an error here, and nothing is rewritten
 //! because of it. So the error comes again at every start, until somebody has seen to it.
 
-use std::{collections::VecDeque, ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -20,9 +20,6 @@ pub struct RecordLog {
     folder: &'static str,
     series: Series<()>,
     has_unsynced: bool,
-    /// The size of each closed segment, and their sum. One can pass its limit by a whole record.
-    closed: VecDeque<u64>,
-    closed_bytes: u64,
 }
 
 impl RecordLog {
@@ -46,11 +43,7 @@ impl RecordLog {
             return Err(Error::Damaged(manifest));
         }
         let series = Series::open(&files, folder, segment_bytes)?;
-        let closed = (series.manifest.first..series.manifest.last)
-            .map(|segment| files.size(&segment_path(folder, segment)))
-            .collect::<Result<VecDeque<_>>>()?;
-        let closed_bytes = closed.iter().sum();
-        Ok(Self { files, folder, series, has_unsynced: false, closed, closed_bytes })
+        Ok(Self { files, folder, series, has_unsynced: false })
     }
 
     /// The segments that exist. Records are added to the last.
@@ -58,38 +51,19 @@ impl RecordLog {
         self.series.manifest.first..=self.series.manifest.last
     }
 
-    /// The size of all segments, once all that was pushed is synced.
-    pub fn bytes(&self) -> u64 {
-        self.closed_bytes + self.last_size()
-    }
-
     /// The size of the last segment, once all that was pushed is synced.
     pub fn last_size(&self) -> u64 {
         self.series.last_size()
     }
 
-    /// The size of the largest segment, once all that was pushed is synced.
-    pub fn largest_size(&self) -> u64 {
-        self.closed.iter().copied().fold(self.last_size(), u64::max)
-    }
-
     /// Adds a record, which is durable and can be read after the next [`sync`](Self::sync).
     pub fn push(&mut self, record: &impl Serialize) -> Result<Location> {
         if self.series.is_full_for(0) {
-            self.roll()?;
+            self.sync()?;
+            self.series.roll()?;
         }
         self.has_unsynced = true;
         Ok(self.series.push(record))
-    }
-
-    /// Syncs the last segment, and starts another.
-    pub fn roll(&mut self) -> Result<()> {
-        self.sync()?;
-        let bytes = self.last_size();
-        self.series.roll()?;
-        self.closed.push_back(bytes);
-        self.closed_bytes += bytes;
-        Ok(())
     }
 
     /// Makes all that was pushed durable, and then the mark that says so. Without that mark, damage
@@ -111,13 +85,6 @@ impl RecordLog {
     /// All records of one segment, in order.
     pub fn scan<T: DeserializeOwned>(&self, segment: u32) -> Result<Vec<(Location, T)>> {
         intact(&self.files, self.folder, segment)
-    }
-
-    /// Deletes the first segment, unless it is the last.
-    pub fn delete_first(&mut self) -> Result<()> {
-        let Some(bytes) = self.closed.pop_front() else { return Ok(()) };
-        self.closed_bytes -= bytes;
-        self.series.delete_first()
     }
 }
 
