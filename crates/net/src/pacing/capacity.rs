@@ -15,11 +15,13 @@
 use std::time::Duration;
 
 use super::parameters::*;
+use super::seatless::Seatless;
 
 pub(super) struct Capacity {
     pub rate: f64,
-    /// Up to the greater of these the estimate grows without being tested.
-    pub untested: f64,
+    /// At the downlink of a node without a seat, this decides on the rate.
+    pub seatless: Option<Seatless>,
+    /// Up to this or [`UNTESTED`], the estimate grows without being tested.
     pub needed: f64,
     pub queue: Duration,
     /// How long ago there last was a queue. It is very long if there never was one.
@@ -78,7 +80,7 @@ impl Capacity {
     pub fn new() -> Self {
         Self {
             rate: UNTESTED,
-            untested: UNTESTED,
+            seatless: None,
             needed: 0.0,
             queue: Duration::ZERO,
             since_full: Duration::MAX,
@@ -99,6 +101,10 @@ impl Capacity {
             true => Duration::ZERO,
             false => self.since_full.saturating_add(Duration::from_secs_f64(seconds)),
         };
+        if let Some(seatless) = &mut self.seatless {
+            self.rate = seatless.learn(self.rate, seconds, queue, average);
+            return;
+        }
         if queue > FULL && self.full.is_none() {
             let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
             let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
@@ -137,7 +143,7 @@ impl Capacity {
 
     fn grow(&mut self, seconds: f64, is_used_up: bool) {
         self.clear_for += seconds;
-        if is_used_up || self.rate < self.untested.max(self.needed) {
+        if is_used_up || self.rate < UNTESTED.max(self.needed) {
             let boldness =
                 if is_used_up { (self.clear_for / CAUTION - 0.5).clamp(0.0, 1.0) } else { 0.0 };
             self.rate *= (seconds * (GROWTH.0 + (GROWTH.1 - GROWTH.0) * boldness * boldness)).exp();

@@ -8,6 +8,7 @@ use tidelog_core::{NodeId, Thresholds};
 
 use super::action::Action;
 use super::budget::{Budget, Rate};
+use super::capacity::Capacity;
 use super::grants::Grants;
 use super::parameters::*;
 use super::per_peer::PerPeer;
@@ -32,8 +33,6 @@ pub struct Pacing {
     /// Since when and until when it exchanges regular stamps with everybody.
     busy_since: Duration,
     busy_until: Duration,
-    /// So much of a delay on all paths is not taken for a queue.
-    tolerated: Duration,
     /// For how long this process has lately stood still at most, and until when that may show as a delay.
     stall: (Duration, Duration),
 }
@@ -101,7 +100,6 @@ impl Default for Pacing {
             ticked_at: Duration::ZERO,
             busy_since: Duration::ZERO,
             busy_until: Duration::ZERO,
-            tolerated: Duration::ZERO,
             stall: Default::default(),
         }
     }
@@ -127,13 +125,11 @@ impl Pacing {
 
     /// A node without a seat is there to download, and has no votes that a queue could delay.
     pub fn set_seated(&mut self, is_seated: bool) {
-        let (untested, tolerated) = if is_seated {
-            (UNTESTED, Duration::ZERO)
-        } else {
-            (SEATLESS_DOWNLINK, SEATLESS_DELAY)
-        };
-        if mem::replace(&mut self.tolerated, tolerated) != tolerated {
-            (self.down.capacity.rate, self.down.capacity.untested) = (untested, untested);
+        if self.down.capacity.seatless.is_none() != is_seated {
+            let rate = if is_seated { UNTESTED } else { seatless::UNTESTED };
+            self.down.capacity = Capacity::new();
+            self.down.capacity.rate = rate;
+            self.down.capacity.seatless = (!is_seated).then(Default::default);
         }
     }
 
@@ -343,10 +339,14 @@ impl Pacing {
         let due = if are_owed { now.saturating_sub(interval + TICK) } else { Duration::ZERO };
         let queue = |delay: fn(&Path) -> Delay| {
             let paths = self.seated_paths().map(|it| (delay(it), it.is_peer_full));
-            let delay = is_measured.then(|| queue::common(paths, due, f)).flatten();
-            delay.unwrap_or_default().saturating_sub(self.tolerated.max(stall))
+            is_measured.then(|| queue::common(paths, due, f)).flatten().unwrap_or_default()
         };
-        let (up, down) = (queue(|it| it.out), queue(|it| it.back));
+        let (up, down, mut tolerated) = (queue(|it| it.out), queue(|it| it.back), stall);
+        if let Some(estimate) = &mut self.down.capacity.seatless {
+            estimate.delay = down.saturating_sub(stall);
+            tolerated = stall.max(seatless::TOLERATED);
+        }
+        let (up, down) = (up.saturating_sub(tolerated), down.saturating_sub(tolerated));
         for (_, path) in self.paths.iter_mut() {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);

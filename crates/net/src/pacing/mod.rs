@@ -11,6 +11,7 @@
 //! | `queue` | turns their one-way delays into the queue on one direction of the own link |
 //! | `unreported` | whether the chunks for a peer are overdue, which is another sign of a queue |
 //! | `capacity` | the one feedback loop: what that direction carries |
+//! | `seatless` | takes its place for the downlink of a mirror or a shard |
 //! | `budget` | spends it: first on all that is sent unasked, and the rest on downloads |
 //! | `uploads` | whose download gets the uplink's next turn |
 //! | `grants` | who gets credit to use the downlink next |
@@ -26,6 +27,7 @@ mod machine;
 mod parameters;
 mod per_peer;
 mod queue;
+mod seatless;
 mod stamp;
 mod unreported;
 mod uploads;

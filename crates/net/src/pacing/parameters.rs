@@ -55,11 +55,6 @@ pub const UNTESTED: f64 = 200.0 * MBPS;
 pub const HEADROOM: f64 = 4.0;
 /// What bursts of chunks show lowers an estimate only until the link delivers this share of it.
 pub const BURSTS_SHARE: f64 = 0.7;
-/// That of the downlink of a node without a seat. From `UNTESTED`, a mirror began 4 s behind a log of 360 Mbps.
-pub const SEATLESS_DOWNLINK: f64 = 1000.0 * MBPS;
-/// Such a node takes no shorter delay for a queue. Its own busy processors delay every path alike, and a link that
-/// is really full soon has a longer queue, or loses packets.
-pub const SEATLESS_DELAY: Duration = Duration::from_millis(150);
 /// The limits of the estimate.
 pub const CAPACITIES: (f64, f64) = (1.0 * MBPS, 100_000.0 * MBPS);
 
@@ -85,3 +80,24 @@ pub const LAGGARDS_TURN: u32 = 8;
 pub const CREDIT_ROUND_TRIPS: f64 = 2.5;
 /// TCP acknowledges a download with about this share of its bytes, on the uplink.
 pub const ACKNOWLEDGEMENTS: f64 = 1.0 / 32.0;
+
+/// Those of a node without a seat.
+pub mod seatless {
+    use super::{Duration, MBPS};
+
+    /// Its downlink's estimate at the start. From a validator's, a mirror began 4 s behind a log of 360 Mbps.
+    pub const UNTESTED: f64 = 1000.0 * MBPS;
+    /// It takes no shorter delay for a full link, since its own busy processors delay every path alike.
+    pub const TOLERATED: Duration = Duration::from_millis(150);
+    /// A shorter one still holds the estimate at what is delivered, if it is longer than this.
+    pub const SLIGHT: Duration = Duration::from_millis(30);
+    /// In seconds: after this long without a break, it no longer does.
+    pub const LASTING: f64 = 1.0;
+    /// The estimate is then this many times the best that was delivered. At less, each step down would
+    /// lower what is delivered, and so call for the next.
+    pub const ABOVE_BEST: f64 = 1.05;
+    /// In seconds: how long that best is remembered, and how long while the link is full.
+    pub const MEMORY: (f64, f64) = (2.0, 1.0);
+    /// The estimate grows by the first share a second, and by one more for each second, up to the second.
+    pub const GROWTH: (f64, f64) = (0.25, 1.5);
+}

@@ -3,14 +3,15 @@
 //! A slot's index is made from its whole batch, however little of that the reader is sent, so the reader's
 //! link is no limit on this work. These are:
 //!
-//! - The indexes of the highest slots that anybody has asked for are kept. So all who follow the log
-//!   share one pass over it, on one thread, and no reader of old slots can push those out.
+//! - The indexes of the newest slots are kept. So all who follow the log share one pass over it, on
+//!   one thread, and no reader of old slots can push those out.
 //! - Of an older slot, only its outline and the topic's own payments are read. A few more threads do
 //!   that, and clients take turns at them.
 //! - An older slot without an outline is indexed anew, on one more thread. So is a slot in the archive, on
 //!   yet another. Each kind has its own queue, so a costly batch or a hung bucket holds up no other client's cheaper read.
 //!
-//! The threads for old slots rest for as long as they have worked, and leave that time to the writes that saving waits for.
+//! At a validator, the threads for old slots rest for as long as they have worked, and leave that
+//! time to the writes that saving waits for.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -27,11 +28,14 @@ use super::Right;
 use super::metrics::Metrics;
 use super::permit::Permit;
 use super::rejection::Rejection;
-use super::storage::off_runtime;
+use super::storage::{off_runtime, retrieved};
 use crate::reading::{Portion, Reader};
 
 /// What is kept, with the batches. That is over a second of the log at 150,000 transactions a second.
 const KEPT_BYTES: usize = 64 << 20;
+/// A slot that so many have followed is old, whether or not anybody has asked for those. Otherwise
+/// a lone reader that is behind would have all of the log indexed.
+const NEW_SLOTS: u64 = 256;
 /// How many threads read by outlines. A disk serves several small reads at once.
 const OUTLINE_THREADS: usize = 4;
 /// A turn that took longer was held up, and its readers should not wait for as long again.
@@ -160,8 +164,12 @@ impl TopicIndexes {
 
     /// The index of `slot` if it is kept, and whether the slot is old.
     fn look_up(&self, slot: Slot) -> (Option<Arc<Indexed>>, bool) {
-        let kept = self.kept.lock();
-        (kept.slots.get(&slot).cloned(), slot < kept.floor)
+        let kept = self.kept.lock().slots.get(&slot).cloned();
+        (kept, slot < self.old_below())
+    }
+
+    fn old_below(&self) -> Slot {
+        retrieved(&self.log).minus(NEW_SLOTS).max(self.kept.lock().floor)
     }
 
     async fn index_new(
@@ -198,7 +206,7 @@ impl TopicIndexes {
             threads.clone().acquire_owned().await.map_err(|_| Rejection::away())?
         };
         let (log, metrics, topic) = (self.log.clone(), self.metrics.clone(), topic.to_vec());
-        let old_below = self.thinned_below().max(self.kept.lock().floor).max(slots.start.next());
+        let old_below = self.thinned_below().max(self.old_below()).max(slots.start.next());
         let (end, runtime) = (slots.end.min(old_below), Handle::current());
         off_runtime(move || {
             let (mut found, mut read, mut listed) = (Vec::new(), 0, 0);
@@ -213,7 +221,8 @@ impl TopicIndexes {
                     break;
                 }
             }
-            let rest = began.elapsed().min(LONGEST_REST);
+            let is_mirror = log.stores().store().me().is_mirror();
+            let rest = if is_mirror { Duration::ZERO } else { began.elapsed().min(LONGEST_REST) };
             runtime.spawn(async move {
                 tokio::time::sleep(rest).await;
                 drop(turn);

@@ -89,6 +89,20 @@ async fn a_late_reader_of_a_hundredth_of_the_log_costs_the_validator_little_more
     assert!(cost < 10e6, "it indexed {cost} bytes again for a late reader of 1 MB");
 }
 
+#[tokio::test]
+async fn the_only_reader_of_a_long_log_does_not_have_all_of_it_indexed() {
+    let cluster = with_payer(None);
+    let client = cluster.pinned(0);
+    let mut saved = pay(&cluster, 0, 2500, 10_000).await;
+    let end = saved.iter().max().unwrap().slot.plus(300);
+    while saved.iter().max().unwrap().slot < end {
+        saved.extend(pay(&cluster, 0, 1, 100).await);
+    }
+    paid_to(&client, "4").await.unwrap();
+    let cost = scrape(&cluster, 0).await["topic_indexed_bytes_total"];
+    assert!(cost < 2.5e6, "it indexed {cost} bytes for a reader of 250 KB");
+}
+
 /// Slots in the archive and those of older releases have no outlines either, and are read in the same way.
 #[tokio::test]
 #[should_panic(expected = "known issue")]

@@ -120,9 +120,11 @@ pub mod dealing {
     pub const DOUBLINGS: u32 = 5;
     /// The wait for a batch that is fetched again, which no payee waits for.
     pub const REPAIR_LATE: Duration = Duration::from_secs(3);
-    /// Each batch earns this part of a second deal, and so many can be saved up. Without a limit,
-    /// shards that are all slow would all get twice the work.
-    pub const CREDIT: (f64, f64) = (0.25, 256.0);
+    /// A late batch goes only to a shard whose link has room, which is while its batches take at most this
+    /// much longer than the least that batches have taken. Shards that are all slow would get twice the work.
+    pub const SPARE_DELAY: Duration = Duration::from_millis(150);
+    /// Or to one that would finish it this many times as soon as the first shard finishes what it owes.
+    pub const FAR_SLOWER: f64 = 2.0;
     /// The weight of the newest batch in what is usual.
     pub const USUAL_WEIGHT: f64 = 1.0 / 16.0;
     /// A shard gets a repair only while its batches take at most this much longer than the least that
@@ -139,7 +141,7 @@ pub mod dealing {
     /// In seconds of its rate: how much a shard may owe.
     pub const AHEAD: f64 = 1.5;
     /// In bytes: the least and the most that it may owe, whatever its rate.
-    pub const AHEAD_BYTES: (f64, f64) = (8e6, 128e6);
+    pub const AHEAD_BYTES: (f64, f64) = (2e6, 128e6);
     /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.
     pub const GONE: Duration = Duration::from_secs(10);
     /// How long the shards get to list their slots while new ones wait for that.

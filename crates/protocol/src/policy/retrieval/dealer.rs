@@ -2,8 +2,9 @@
 //!
 //! A batch is dealt once k validators have given notice of it, or else once it is ordered. It goes to
 //! the shard that would finish it first, with the names of its holders as those become known. If it
-//! is late it goes to a second shard too, and the slower of the two is told to drop it. A mistake here
-//! costs only time, since a slot is retrieved only once some shard has reported its leaf.
+//! is late it goes to a second shard too, unless all links are full, and the slower of the two is
+//! told to drop it. A mistake here costs only time, since a slot is retrieved only once some shard
+//! has reported its leaf.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -25,6 +26,8 @@ struct Hand {
     shard: NodeId,
     /// When it began to fetch the batch, or to keep it.
     since: Duration,
+    /// How long fetching was then expected to take, which for a large batch is longer than usual.
+    expected: Duration,
     is_fetched: bool,
     /// Of how many holders it has been told, and whether of the slot.
     told: (usize, bool),
@@ -54,8 +57,8 @@ impl Batch {
     }
 
     /// Gives it to `shard`, and takes it from the older of two others.
-    fn hand_to(&mut self, now: Duration, shard: NodeId) -> Option<NodeId> {
-        self.hands.push(Hand { shard, since: now, is_fetched: false, told: (0, false) });
+    fn hand_to(&mut self, now: Duration, shard: NodeId, expected: Duration) -> Option<NodeId> {
+        self.hands.push(Hand { shard, since: now, expected, is_fetched: false, told: (0, false) });
         (self.hands.len() > 2).then(|| self.hands.remove(0).shard)
     }
 
@@ -79,8 +82,6 @@ pub struct Dealer {
     unqueued: Duration,
     /// When a shard last owed a repair.
     repaired_at: Duration,
-    /// How many late batches may be dealt again.
-    credit: f64,
     /// How many slots that no shard holds are being looked up in the coordinator's own log.
     looking_up: usize,
     last_round: Duration,
@@ -92,7 +93,6 @@ impl Dealer {
     pub fn new(thresholds: Thresholds) -> Self {
         let (shards, surveys, noticed, batches, names, deals) = Default::default();
         let (looking_up, last_round, next_heartbeat) = Default::default();
-        let (usual, credit) = ([LATE, Duration::ZERO], CREDIT.1);
         Self {
             thresholds,
             shards,
@@ -100,10 +100,9 @@ impl Dealer {
             noticed,
             batches,
             names,
-            usual,
+            usual: [LATE, Duration::ZERO],
             unqueued: LATE,
             repaired_at: Duration::ZERO,
-            credit,
             looking_up,
             last_round,
             next_heartbeat,
@@ -303,7 +302,6 @@ impl Dealer {
                 let takes_it =
                     |it: &Shard| it.has_room() && (!is_repair || it.is_done_within(unqueued));
                 has_room = !may_be_held && self.deal(now, name, takes_it);
-                self.credit = CREDIT.1.min(self.credit + if has_room { CREDIT.0 } else { 0.0 });
             }
             self.tell(name);
         }
@@ -327,12 +325,14 @@ impl Dealer {
         let Some(id) = quickest.filter(|id| good_enough(&self.shards[id])) else {
             return false;
         };
+        let expected = Duration::from_secs_f64(self.shards[&id].time_for(weight).min(AHEAD));
         self.shards.entry(id).and_modify(|it| it.owed += weight);
-        self.deals.extend(batch.hand_to(now, id).map(|it| (it, batch.dropping(name))));
+        self.deals.extend(batch.hand_to(now, id, expected).map(|it| (it, batch.dropping(name))));
         true
     }
 
-    /// The batch that `is_first` holds up all others, and so needs no credit.
+    /// A second deal costs a second download, so it must not take a link from other batches unless
+    /// the first shard is far slower. Only the batch that `is_first`, and holds up all others, may.
     fn deal_again_if_late(&mut self, now: Duration, name: BatchName, is_first: bool) {
         let batch = &self.batches[&name];
         let is_stranded = batch.hands.iter().all(|it| !self.shards[&it.shard].is_sound(now));
@@ -342,14 +342,22 @@ impl Dealer {
         let batch = &self.batches[&name];
         let Some(newest) = batch.hands.last() else { return };
         let late = if batch.is_repair() { REPAIR_LATE } else { LATE };
-        let wait = (self.usual[usize::from(newest.is_fetched)] + late)
-            * (1 << batch.repeats.min(DOUBLINGS));
+        let usual =
+            if newest.is_fetched { self.usual[1] } else { self.usual[0].max(newest.expected) };
+        let wait = (usual + late) * (1 << batch.repeats.min(DOUBLINGS));
         let awaits_slot = newest.is_fetched && batch.ordered.is_none();
-        if awaits_slot || now < newest.since + wait || (self.credit < 1.0 && !is_first) {
+        if awaits_slot || now < newest.since + wait {
             return;
         }
-        self.credit = (self.credit - 1.0).max(0.0);
-        let is_dealt = self.deal(now, name, |it| it.is_sound(now));
+        let (weight, unqueued) = (self.weight(&name), self.unqueued + SPARE_DELAY);
+        let held_for = self.shards[&newest.shard].time_for(0);
+        let is_worth_it = |it: &Shard| {
+            is_first || it.is_done_within(unqueued) || FAR_SLOWER * it.time_for(weight) < held_for
+        };
+        let is_dealt = self.deal(now, name, |it| it.is_sound(now) && is_worth_it(it));
+        if !is_dealt && !is_first {
+            return;
+        }
         let Some(batch) = self.batches.get_mut(&name) else { return };
         batch.repeats += 1;
         // With no other shard to turn to, those that have it are told again. They may have had no room.

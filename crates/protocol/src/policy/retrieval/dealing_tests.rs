@@ -285,3 +285,17 @@ fn a_long_repair_on_links_that_are_nearly_full_hardly_delays_new_batches() {
     let longest = *mirror.delays.range(first..).map(|it| it.1).max().unwrap();
     assert!(longest < Duration::from_millis(300) && mirror.holds_all_before(first), "{longest:?}");
 }
+
+#[test]
+fn a_backlog_is_worked_off_at_the_speed_of_the_links_though_one_shard_is_thin() {
+    let mut mirror = Mirror::new(0, 4, 20.0);
+    mirror.run(8, 140.0);
+    mirror.shards.iter_mut().for_each(|it| it.bytes_per_s = 60.0 * MBPS);
+    mirror.shards[1].bytes_per_s = 6.0 * MBPS;
+    // The links have 46 Mbps to spare, and so need 10.4 s for the 480 Mb.
+    mirror.run(13, 140.0);
+    let behind = mirror.admitted as u64 - mirror.retrieved.0;
+    assert!(behind < 100, "{behind} slots");
+    let (_, downloads) = mirror.settle(2);
+    assert!(downloads < 1.03, "{downloads}");
+}

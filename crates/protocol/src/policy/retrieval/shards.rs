@@ -60,6 +60,11 @@ impl Shard {
         (self.fetched + MEMORY.1 * FIRST_RATE) / (self.took + MEMORY.1)
     }
 
+    /// In how many seconds it would have fetched all that it owes, and `bytes` more.
+    pub fn time_for(&self, bytes: usize) -> f64 {
+        (self.owed + bytes) as f64 / self.rate()
+    }
+
     /// Whether it may be dealt more.
     pub fn has_room(&self) -> bool {
         (self.owed as f64) < (self.rate() * AHEAD).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1)
@@ -82,7 +87,7 @@ pub(super) fn quickest(
     eligible: impl Fn(NodeId, &Shard) -> bool,
 ) -> Option<NodeId> {
     let candidates = shards.iter().filter(|(id, it)| it.is_heard(now) && eligible(**id, it));
-    let rank = |it: &Shard| (!it.is_sound(now), (it.owed + bytes) as f64 / it.rate());
+    let rank = |it: &Shard| (!it.is_sound(now), it.time_for(bytes));
     let ranked = candidates.map(|(id, it)| (rank(it), *id));
     ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, id)| id)
 }
