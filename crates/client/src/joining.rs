@@ -2,7 +2,8 @@
 //!
 //! The coordinator sends a page without the proofs of the topic, but with the root that each must lead
 //! to. All its shards are asked for them, and each sends those that it has. A proof that is late
-//! comes by an ordinary read, from another mirror or from the coordinator itself.
+//! is asked of the coordinators in turn, which give what their shards have at hand. Only then does it
+//! come by an ordinary read, for which a mirror may have to rebuild its batch.
 //!
 //! Only a proof that leads to its root is taken. So no shard and no other mirror can spoil a page, and
 //! the joined page is verified as if its coordinator had sent all of it.
@@ -42,7 +43,18 @@ const WINDOW: (usize, usize) = (16, 4 << 20);
 const MOST_RUNS: usize = 8;
 
 /// Proofs as they come, each with its slot.
-type Proofs = BoxStream<'static, Vec<(u64, api::TopicProof)>>;
+type Proofs = BoxStream<'static, (Sender, Vec<(u64, api::TopicProof)>)>;
+
+/// Who sends some proofs.
+#[derive(Clone, Copy)]
+enum Sender {
+    /// The shard at this place.
+    Shard(usize),
+    /// A coordinator, from what its shards have at hand.
+    Coordinator,
+    /// Any mirror, by an ordinary read.
+    Read,
+}
 
 pub(crate) struct Joiner {
     validators: Validators,
@@ -120,20 +132,23 @@ impl Joiner {
         }
         let rested = (0..self.shards.len()).filter(|it| *self.shards[*it].1.lock() <= began);
         let mut awaited = BTreeSet::from_iter(rested);
-        let ask =
-            |shard: &usize| sent_by(Some(*shard), self.clone().ask_shard(*shard, wanted.clone()));
+        let ask = |shard: &usize| {
+            let (sender, connection) = (Sender::Shard(*shard), self.shards[*shard].0.clone());
+            self.clone().ask_for_proofs(sender, connection, wanted.clone())
+        };
         let (mut coming, mut took) = (SelectAll::from_iter(awaited.iter().map(ask)), None);
         let (mut wait, mut mirrors) = (self.recent.lock().round_trip + LATE, None);
         let (mut late_at, mut asked) = (began + wait, Vec::new());
         let received = |connection: &Connection| connection.traffic().received_bytes;
         let mut heard = Vec::from_iter(self.shards.iter().map(|it| received(&it.0)));
         while !missing.is_empty() {
-            let proofs = timeout_at(late_at, coming.next()).await;
-            if let Ok(Some((shard, proofs))) = proofs {
-                match shard {
-                    Some(shard) if proofs.is_empty() => _ = awaited.remove(&shard),
-                    Some(_) => _ = took.get_or_insert(began.elapsed()),
-                    None => {}
+            let mut is_denied = false;
+            if let Ok(Some((sender, proofs))) = timeout_at(late_at, coming.next()).await {
+                match sender {
+                    Sender::Shard(shard) if proofs.is_empty() => _ = awaited.remove(&shard),
+                    Sender::Shard(_) => _ = took.get_or_insert(began.elapsed()),
+                    Sender::Coordinator => is_denied = proofs.is_empty(),
+                    Sender::Read => {}
                 }
                 for (slot, proof) in proofs {
                     if missing.get(&slot).is_some_and(|it| self.leads_to(&proof, &it.awaited))
@@ -142,7 +157,9 @@ impl Joiner {
                         (slot.topic, slot.awaited) = (Some(proof), None);
                     }
                 }
-                continue;
+                if !is_denied {
+                    continue;
+                }
             }
             let shards = awaited.iter().map(|it| {
                 let total = received(&self.shards[*it].0);
@@ -152,21 +169,24 @@ impl Joiner {
                 let total = received(connection);
                 total - replace(before, total)
             });
-            if shards.chain(from_mirrors).sum::<u64>() > AUDIBLE_BYTES && !coming.is_empty() {
+            let is_audible = shards.chain(from_mirrors).sum::<u64>() > AUDIBLE_BYTES;
+            if is_audible && !coming.is_empty() && !is_denied {
                 late_at = Instant::now() + LATE;
                 continue;
             }
             let has_none = missing.len() == wanted.len() && coming.is_empty();
             match mirrors.get_or_insert_with(|| self.mirrors(has_none).into_iter()).next() {
-                Some(mirror) => {
+                Some((mirror, sender)) => {
                     // The pages that wait for these must not be ahead of them on one connection.
                     let connection = self.validators.beside_pages().connection(mirror);
                     asked.push((connection.clone(), received(&connection)));
-                    let runs = runs(&wanted, |slot| missing.contains_key(slot));
-                    coming.extend(
-                        runs.into_iter()
-                            .map(|run| sent_by(None, self.ask_mirror(&connection, run))),
-                    );
+                    if matches!(sender, Sender::Read) {
+                        let runs = runs(&wanted, |slot| missing.contains_key(slot));
+                        coming.extend(runs.into_iter().map(|run| self.read(&connection, run)));
+                    } else {
+                        let slots = missing.keys().copied().collect();
+                        coming.push(self.clone().ask_for_proofs(sender, connection, slots));
+                    }
                 }
                 None if coming.is_empty() => {
                     return Err(Status::unavailable(format!(
@@ -208,36 +228,40 @@ impl Joiner {
 
     /// Whom to ask for late slots, in turn. The coordinator may be waiting for the same shard as this
     /// reader, so another mirror comes first, unless the reader `is_cut_off` from all the shards.
-    fn mirrors(&self, is_cut_off: bool) -> Vec<NodeId> {
-        let mut mirrors = self.validators.epochs.members().read_at.clone();
+    fn mirrors(&self, is_cut_off: bool) -> Vec<(NodeId, Sender)> {
+        let members = self.validators.epochs.members();
+        let mut mirrors = members.read_at.clone();
         mirrors.retain(|it| *it != self.source);
         mirrors.sort_by_cached_key(|it| self.validators.ranking.delay(*it));
         mirrors.insert(mirrors.len().min((!is_cut_off).into()), self.source);
-        mirrors
+        let has_shards = |mirror: &&NodeId| !members.shards_of(**mirror).is_empty();
+        let at_hand =
+            |it: &NodeId| (*it, if has_shards(&it) { Sender::Coordinator } else { Sender::Read });
+        let rebuilt = mirrors.iter().filter(has_shards).map(|it| (*it, Sender::Read));
+        mirrors.iter().map(at_hand).chain(rebuilt).collect()
     }
 
     /// Its last item has no proofs.
-    fn ask_shard(self: Arc<Self>, shard: usize, slots: Vec<u64>) -> Proofs {
-        let step = |(joiner, mut slots): (Arc<Self>, Vec<u64>), shard: usize| async move {
-            let (connection, rests_until) = &joiner.shards[shard];
+    fn ask_for_proofs(self: Arc<Self>, sender: Sender, at: Connection, slots: Vec<u64>) -> Proofs {
+        let step = move |(joiner, at, mut slots): (Arc<Self>, Connection, Vec<u64>)| async move {
             let request = TopicProofsRequest { topic: joiner.topic.clone(), slots: slots.clone() };
-            let mut stub =
-                (!slots.is_empty()).then(|| connection.stub(joiner.arrived.clone(), None))?;
+            let mut stub = (!slots.is_empty()).then(|| at.stub(joiner.arrived.clone(), None))?;
             let answer = stub.get_topic_proofs(request).await;
-            let answer =
-                answer.inspect_err(|_| *rests_until.lock() = Instant::now() + REST).ok()?;
-            let api::TopicProofs { proofs, is_cut } = answer.into_inner();
+            if let (Err(_), Sender::Shard(shard)) = (&answer, sender) {
+                *joiner.shards[shard].1.lock() = Instant::now() + REST;
+            }
+            let api::TopicProofs { proofs, is_cut } = answer.ok()?.into_inner();
             // An answer that was cut has at least one of them, or a liar could go on for ever.
             let goes_on = is_cut && slots.iter().any(|it| proofs.contains_key(it));
             slots.retain(|it| goes_on && !proofs.contains_key(it));
-            Some((Vec::from_iter(proofs), (joiner, slots)))
+            let proofs = Some(Vec::from_iter(proofs)).filter(|it| !it.is_empty())?;
+            Some((proofs, (joiner, at, slots)))
         };
-        stream::unfold((self, slots), move |state| step(state, shard))
-            .chain(stream::iter([Vec::new()]))
-            .boxed()
+        let answers = stream::unfold((self, at, slots), step).chain(stream::iter([Vec::new()]));
+        answers.map(move |it| (sender, it)).boxed()
     }
 
-    fn ask_mirror(
+    fn read(
         &self,
         mirror: &Connection,
         Range { start: mut next, end: until }: Range<u64>,
@@ -259,16 +283,8 @@ impl Joiner {
             next += proofs.as_ref().map_or(0, |it| it.len() as u64);
             std::future::ready(proofs.filter(|it| count == 0 || !it.is_empty()))
         });
-        proofs.boxed()
+        proofs.map(|it| (Sender::Read, it)).boxed()
     }
-}
-
-/// The same `proofs`, each with the place of the `shard` that sends them, if one does.
-fn sent_by<T: 'static>(
-    shard: Option<usize>,
-    proofs: BoxStream<'static, T>,
-) -> BoxStream<'static, (Option<usize>, T)> {
-    proofs.map(move |it| (shard, it)).boxed()
 }
 
 fn slots(page: &mut api::Page) -> impl Iterator<Item = &mut api::AttestedSlot> {

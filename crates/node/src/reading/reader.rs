@@ -14,7 +14,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
-use tidelog_core::{Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicSlot};
+use tidelog_core::{
+    Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicProof, TopicSlot,
+};
 use tidelog_protocol::retrieval::{
     Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
 };
@@ -359,19 +361,14 @@ impl Reader {
         topic: &[u8],
         slots: Range<Slot>,
     ) -> Result<Vec<TopicSlot>, Stopped> {
-        let Some(relay) = self.0.relay.as_ref().filter(|_| self.has_shards()) else {
+        if !self.has_shards() {
             return Ok(Vec::new());
-        };
-        let (leaves, mut proofs) = (self.leaves(slots, RELAY_BYTES).await?, BTreeMap::new());
+        }
+        let leaves = self.leaves(slots, RELAY_BYTES).await?;
         let lists_any =
             |leaf: &&Leaf| leaf.contents.is_some_and(|it| it.topics != TopicIndex::empty_root());
         let wanted = leaves.iter().map(|it| &it.0).filter(lists_any).map(|it| it.slot).collect();
-        let take = |slot, found| {
-            if let Found::Topic(proof) = found {
-                proofs.insert(slot, proof);
-            }
-        };
-        relay.ask((wanted, Some(Bytes::copy_from_slice(topic))), PATIENCE, take).await;
+        let mut proofs = self.ask_for_proofs(topic, wanted).await;
         let narrow = |(Leaf { slot, header, contents, kind, time }, _)| {
             let proof = proofs.remove(&slot).unwrap_or_default();
             let holds = contents.is_none_or(|it| proof.root(topic) == Ok(it.topics));
@@ -380,6 +377,40 @@ impl Reader {
             holds.then_some(TopicSlot { header, contents, kind, time })
         };
         Ok(leaves.into_iter().map_while(narrow).collect())
+    }
+
+    /// The proofs of `topic` that the shards soon give for the first of `slots`, and whether it has
+    /// left later slots out. Nothing is rebuilt for this, since another mirror may have the rest.
+    pub async fn relay_proofs(
+        &self,
+        topic: &[u8],
+        mut slots: Vec<Slot>,
+    ) -> Result<(BTreeMap<Slot, TopicProof>, bool), Stopped> {
+        let cut = move |stores: &LogStores| {
+            let (mut room, all) = (RELAY_BYTES, slots.len());
+            slots.retain(|slot| {
+                let length = stores.block_of(*slot).and_then(|it| Some(it.header(*slot)?.length));
+                let fits = room > 0;
+                room = room.saturating_sub(length.unwrap_or(0) as usize);
+                fits
+            });
+            (slots.len() < all, slots)
+        };
+        let (is_cut, slots) = self.on_disk(cut).await?;
+        Ok((self.ask_for_proofs(topic, slots).await, is_cut))
+    }
+
+    async fn ask_for_proofs(&self, topic: &[u8], slots: Vec<Slot>) -> BTreeMap<Slot, TopicProof> {
+        let mut proofs = BTreeMap::new();
+        let take = |slot, found| {
+            if let Found::Topic(proof) = found {
+                proofs.insert(slot, proof);
+            }
+        };
+        if let Some(relay) = &self.0.relay {
+            relay.ask((slots, Some(Bytes::copy_from_slice(topic))), PATIENCE, take).await;
+        }
+        proofs
     }
 
     /// The entry at an ordered `slot`. A validator that only votes fetches that one slot from its peers,
