@@ -93,11 +93,8 @@ pub mod seatless {
     pub const SLIGHT: Duration = Duration::from_millis(30);
     /// In seconds: after this long without a break, it no longer does.
     pub const LASTING: f64 = 1.0;
-    /// The estimate is then this many times the best that was delivered. At less, each step down would
-    /// lower what is delivered, and so call for the next.
-    pub const ABOVE_BEST: f64 = 1.05;
-    /// In seconds: how long that best is remembered, and how long while the link is full.
-    pub const MEMORY: (f64, f64) = (2.0, 1.0);
+    /// In seconds: how long the best that was delivered is remembered, and how long while there is a queue.
+    pub const MEMORY: (f64, f64) = (6.0, 1.0);
     /// The estimate grows by the first share a second, and by one more for each second, up to the second.
     pub const GROWTH: (f64, f64) = (0.25, 1.5);
 }

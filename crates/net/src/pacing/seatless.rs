@@ -1,7 +1,7 @@
 //! The estimate of the downlink of a node without a seat (rule B3).
 //!
 //! Such a node has no votes to protect and lives by its downloads, so an estimate that is too low is
-//! as bad as one that is too high. On a queue the estimate becomes a little more than the best that the
+//! as bad as one that is too high. On a queue the estimate becomes the best that the
 //! link has lately delivered, and without one it grows within a second or two.
 //!
 //! A shallow queue that overflows delays packets by no more than busy processors can. Both count at
@@ -29,7 +29,9 @@ impl Seatless {
     /// lately delivered the rate `average`.
     pub fn learn(&mut self, rate: f64, seconds: f64, queue: Duration, average: f64) -> f64 {
         let (is_full, is_delayed) = (queue > FULL, self.delay > SLIGHT);
-        let memory = if is_full { MEMORY.1 } else { MEMORY.0 };
+        // Loss is reported for seconds after its queue has gone, while the senders are still slow.
+        let has_queue = is_delayed || (is_full && self.delay > FULL / 3);
+        let memory = if has_queue { MEMORY.1 } else { MEMORY.0 };
         self.best = average.max(self.best * (-seconds / memory).exp());
         if is_full {
             (self.before, self.delayed_for) = (0.0, 0.0);
@@ -40,7 +42,7 @@ impl Seatless {
         }
         let rate = if is_full || (is_delayed && self.delayed_for < LASTING) {
             self.clear_for = 0.0;
-            ABOVE_BEST * self.best
+            self.best
         } else {
             self.clear_for += seconds;
             let rate = rate.max(self.before);

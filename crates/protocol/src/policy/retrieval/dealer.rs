@@ -26,7 +26,7 @@ struct Hand {
     shard: NodeId,
     /// When it began to fetch the batch, or to keep it.
     since: Duration,
-    /// How long fetching was then expected to take, which for a large batch is longer than usual.
+    /// How long its bytes alone would then have taken, which for a large batch is longer than usual.
     expected: Duration,
     is_fetched: bool,
     /// Of how many holders it has been told, and whether of the slot.
@@ -325,7 +325,8 @@ impl Dealer {
         let Some(id) = quickest.filter(|id| good_enough(&self.shards[id])) else {
             return false;
         };
-        let expected = Duration::from_secs_f64(self.shards[&id].time_for(weight).min(AHEAD));
+        let expected =
+            Duration::from_secs_f64((weight as f64 / self.shards[&id].rate()).min(AHEAD));
         self.shards.entry(id).and_modify(|it| it.owed += weight);
         self.deals.extend(batch.hand_to(now, id, expected).map(|it| (it, batch.dropping(name))));
         true

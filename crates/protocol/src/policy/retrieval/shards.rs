@@ -56,7 +56,7 @@ impl Shard {
         (self.fetched, self.took) = (self.fetched * kept, self.took * kept + busy);
     }
 
-    fn rate(&self) -> f64 {
+    pub fn rate(&self) -> f64 {
         (self.fetched + MEMORY.1 * FIRST_RATE) / (self.took + MEMORY.1)
     }
 
