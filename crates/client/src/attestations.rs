@@ -71,6 +71,11 @@ impl Received {
         }
     }
 
+    /// Whether the signer at `rank` is being asked for more, so that its silence means that it has none.
+    pub fn is_drained(&self, rank: usize) -> bool {
+        self.ahead(rank) <= FIRST_BLOCKS / 4
+    }
+
     /// How many attestations the signer at `rank` has sent that no page has needed yet.
     fn ahead(&self, rank: usize) -> usize {
         let kept = &self.signers[rank].kept;
@@ -87,6 +92,11 @@ impl FromSigner {
     /// Since when and why it fails.
     pub fn failure(&self) -> Option<&(Instant, Error)> {
         self.failure.as_ref()
+    }
+
+    /// The end of the last block that it has attested to, unless the read has passed that.
+    pub fn reach(&self) -> Slot {
+        self.kept.back().map(|it| it.end).unwrap_or_default()
     }
 
     /// Whether it has attested to a block that ends after `slot`.

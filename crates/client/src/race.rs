@@ -158,6 +158,11 @@ impl<'a, T> Race<'a, T> {
         self.sources.handle_overdue(self.waited);
     }
 
+    /// `source` is known to have more than the one that is serving.
+    pub fn note_quicker(&mut self, source: NodeId) {
+        self.sources.handle_quicker(self.waited, source);
+    }
+
     /// Whether no open request is older than that to `source`.
     pub fn is_oldest(&self, source: NodeId) -> bool {
         self.open.first().is_some_and(|it| it.source == source)

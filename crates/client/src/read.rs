@@ -241,6 +241,10 @@ impl Reader {
             }
             if page.next > from {
                 race.advance(source, page.next, page.retrieved);
+                if let Some(quicker) = self.vetting.as_ref().and_then(|it| it.quicker_than(source))
+                {
+                    race.note_quicker(quicker);
+                }
                 if self.read.verify {
                     validators.ranking.on_proven(source, page.next);
                 }

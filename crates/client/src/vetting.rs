@@ -29,6 +29,8 @@ use crate::validators::Validators;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How often it looks whether that time is up, and how soon a disputed batch is asked for again.
 const TICK: Duration = Duration::from_millis(250);
+/// A source that attests this much later than enough other signers holds its readers up.
+const LAG: Duration = Duration::from_millis(500);
 /// For how many accepted claims a slower signer's dissent is still noticed.
 const REVIEWED: usize = 64;
 /// How many batches of a contested block are fetched at once.
@@ -55,6 +57,8 @@ pub(crate) struct Vetting {
     reviewed: usize,
     /// The start of the first block whose accepted claim has been refuted.
     misled_at: OnceLock<Slot>,
+    /// How far enough signers had attested at some recent time.
+    pacemaker: Mutex<(Instant, Slot)>,
     /// Keeps this read's wait among the findings.
     alert: Mutex<Option<Arc<str>>>,
 }
@@ -90,6 +94,7 @@ impl Vetting {
             accepted,
             reviewed: if hears_all { usize::MAX } else { REVIEWED },
             misled_at,
+            pacemaker: Mutex::new((Instant::now(), from)),
             alert,
         })))
     }
@@ -148,6 +153,23 @@ impl Vetting {
     pub fn has_word_of(&self, slot: Slot) -> bool {
         let received = self.received.borrow();
         received.signers.iter().filter(|it| it.has_passed(slot)).count() >= self.signers.agree()
+    }
+
+    /// A signer that is ahead of `source`, if that lags behind enough of them. Its pages may then keep
+    /// coming, and yet be the only thing that the read waits for.
+    pub fn quicker_than(&self, source: NodeId) -> Option<NodeId> {
+        let (received, mut pacemaker) = (self.received.borrow(), self.pacemaker.lock());
+        let rank = self.signers.iter().position(|it| it.id == source)?;
+        if pacemaker.0.elapsed() < LAG {
+            return None;
+        }
+        let reaches = self.signers.iter().zip(&received.signers);
+        let mut reaches = Vec::from_iter(reaches.map(|(signer, from)| (from.reach(), signer.id)));
+        reaches.sort_unstable();
+        let (reach, signer) = reaches[reaches.len() - self.signers.agree()];
+        let (_, due) = std::mem::replace(&mut *pacemaker, (Instant::now(), reach));
+        let lags = received.signers[rank].reach().max(received.wanted()) < due;
+        (lags && received.is_drained(rank)).then_some(signer)
     }
 
     /// The read has all slots before `next`.

@@ -120,6 +120,15 @@ impl Sources {
         self.pace.on_overdue(now);
     }
 
+    /// `source` says that it has slots which the one open request is still waiting for. It is asked at
+    /// once, and the two are compared as usual.
+    pub fn handle_quicker(&mut self, now: Duration, source: NodeId) {
+        if self.open.len() == 1 && self.rank(source).is_none() && self.pace.take_tip(now) {
+            self.roster.prefer(source);
+            self.replace_at = Some(now);
+        }
+    }
+
     /// `source` has ended its stream, and so says that the log goes no further.
     pub fn handle_end(&mut self, now: Duration, source: NodeId) {
         if self.close(now, source).is_some() {

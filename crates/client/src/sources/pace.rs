@@ -37,6 +37,8 @@ pub struct Pace {
     losses: u32,
     debt: u64,
     since_allowance: u64,
+    /// Until when no source is asked for its word that it is ahead.
+    tips_after: Duration,
 }
 
 impl Pace {
@@ -71,6 +73,13 @@ impl Pace {
 
     pub fn on_overdue(&mut self, now: Duration) {
         self.overdue_since.get_or_insert(now);
+    }
+
+    /// Whether to ask a source now that says that it is ahead. Liars can say so all the time.
+    pub fn take_tip(&mut self, now: Duration) -> bool {
+        let is_due = now >= self.tips_after;
+        self.tips_after = if is_due { now + WINDOW } else { self.tips_after };
+        is_due
     }
 
     pub fn on_answer(&mut self) {

@@ -72,6 +72,11 @@ impl Roster {
         }
     }
 
+    pub fn prefer(&mut self, source: NodeId) {
+        self.queue.sort_by_key(|it| it.source != source);
+        self.mirrors_in_a_row = 0;
+    }
+
     pub fn on_failure(&mut self, now: Duration, source: NodeId, failure: Failure) {
         let failed = self.queue.iter_mut().filter(|it| it.source == source);
         failed.for_each(|it| it.failure = Some((failure, now)));
