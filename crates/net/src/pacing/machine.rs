@@ -420,6 +420,11 @@ impl Pacing {
         self.down.spare()
     }
 
+    /// The round trip to the holder of each seat, without queues, if that is known.
+    pub fn round_trips(&self) -> Vec<Option<Duration>> {
+        self.seated_paths().map(|it| it.out.round_trip(&it.back).map(|_| it.round_trip())).collect()
+    }
+
     /// How long ago the downlink last had a queue.
     pub fn since_downlink_was_full(&self) -> Duration {
         self.down.capacity.since_full

@@ -108,6 +108,9 @@ impl Driver {
             if now >= links_due {
                 links_due = now + LINKS_EVERY;
                 self.retriever.handle(now, Input::Links(self.mesh.bandwidth().downlinks));
+                if self.me.is_some() {
+                    self.retriever.handle(now, Input::RoundTrips(self.mesh.round_trips()));
+                }
             }
             for input in first.into_iter().chain(messages.filter_map(input)) {
                 let former = std::mem::replace(&mut keys, self.mesh.seat_keys());

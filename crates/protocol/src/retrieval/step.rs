@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_core::{
     Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Leaf,
@@ -33,6 +34,8 @@ pub enum Input {
     Budget(f64),
     /// What the holder of each seat says that its link carries, in bytes a second. This affects only speed.
     Links(Vec<Option<f64>>),
+    /// At a mirror: the round trip to each validator, if it is connected.
+    RoundTrips(Vec<Option<Duration>>),
     /// The stores have just taken this validator's chunk of this batch. This affects only speed.
     Stored(Box<Header>),
     /// A block is decided and in [`Storage`]. There may be a gap before it.

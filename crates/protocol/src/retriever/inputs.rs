@@ -36,6 +36,7 @@ impl Retriever {
             Input::Uploaded(peer, tag) => self.serving.uploaded(peer, tag),
             Input::Budget(bytes_per_s) => self.policy.handle_budget(bytes_per_s),
             Input::Links(rates) => self.policy.handle_links(now, &rates),
+            Input::RoundTrips(all) => self.policy.handle_round_trips(&all),
             Input::Stored(header) => self.duties.iter_mut().for_each(|it| it.notices.add(&header)),
             Input::Block(full) => {
                 if full.block.first_slot > self.backlog.ordered() {

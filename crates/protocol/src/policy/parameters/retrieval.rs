@@ -12,6 +12,8 @@ pub mod sources {
     pub const AHEAD: f64 = 0.8;
     /// In bytes a second: the pace that is assumed of all sources together before they have shown one.
     pub const FIRST_PACE: f64 = 4e6;
+    /// A validator counts as this far away until the mesh has measured its round trip.
+    pub const UNCONNECTED: Duration = Duration::from_millis(600);
     /// A source that shows no progress for this long is late.
     pub const TIMEOUT: Duration = Duration::from_secs(1);
     /// Or for this many times the time that the far sources take to begin an answer, if that is longer.
@@ -138,6 +140,11 @@ pub mod dealing {
     pub const MEMORY: (f64, f64) = (1.0, 0.05);
     /// In bytes a second: what is expected of a shard that has been idle.
     pub const FIRST_RATE: f64 = 4e6;
+    /// The same for one that has just restarted, whose connections are slow at first.
+    pub const RESTARTED_RATE: f64 = 0.5e6;
+    /// A shard that is given little shows a low rate, however fast its link. So while it is below the mean
+    /// and takes no longer than usual, its batches count this many times.
+    pub const ENCOURAGEMENT: f64 = 1.5;
     /// In seconds of its rate: how much a shard may owe.
     pub const AHEAD: f64 = 1.5;
     /// In bytes: the least and the most that it may owe, whatever its rate.

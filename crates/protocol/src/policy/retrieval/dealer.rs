@@ -189,6 +189,9 @@ impl Dealer {
     fn handle_standing(&mut self, from: NodeId, standing: Standing) {
         let before = self.shards.get_mut(&from).and_then(|it| it.standing.replace(standing));
         if before.is_none_or(|it| it.generation != standing.generation) {
+            if before.is_some() {
+                self.shards.entry(from).and_modify(Shard::restart);
+            }
             self.surveys.is_audit_due = true;
             self.surveys.uncounted.end = self.surveys.uncounted.end.max(standing.end);
             self.handle_connected(from);
@@ -216,7 +219,11 @@ impl Dealer {
                     *usual = usual.mul_f64(1.0 - USUAL_WEIGHT)
                         + (now - hand.since).mul_f64(USUAL_WEIGHT);
                 }
-                let bytes = if hand.is_fetched { 0.0 } else { weight as f64 };
+                let mean =
+                    self.shards.values().map(Shard::rate).sum::<f64>() / self.shards.len() as f64;
+                let is_underused = now - hand.since <= *usual && self.shards[&from].rate() < mean;
+                let counts = if is_underused { ENCOURAGEMENT } else { 1.0 };
+                let bytes = if hand.is_fetched { 0.0 } else { counts * weight as f64 };
                 self.shards.entry(from).and_modify(|it| it.fetched += bytes);
                 (hand.since, hand.is_fetched) = (now, true);
             }

@@ -299,3 +299,16 @@ fn a_backlog_is_worked_off_at_the_speed_of_the_links_though_one_shard_is_thin() 
     let (_, downloads) = mirror.settle(2);
     assert!(downloads < 1.03, "{downloads}");
 }
+
+#[test]
+fn a_shard_whose_link_has_recovered_soon_gets_its_part_again() {
+    let mut mirror = Mirror::new(0, 4, 60.0);
+    mirror.shards[1].bytes_per_s = 6.0 * MBPS;
+    mirror.run(15, 140.0);
+    mirror.shards[1].bytes_per_s = 60.0 * MBPS;
+    mirror.run(8, 140.0);
+    let first = Slot(mirror.log.len() as u64);
+    mirror.run(5, 140.0);
+    let part = mirror.shards[1].held.range(first..).count();
+    assert!(part > 150, "{part} of 1,000 batches");
+}

@@ -63,6 +63,11 @@ impl RetrievalPolicy {
         self.sources.sparing.handle_links(now, rates);
     }
 
+    /// The round trip to each validator, if it is connected.
+    pub fn handle_round_trips(&mut self, round_trips: &[Option<Duration>]) {
+        self.sources.handle_round_trips(round_trips);
+    }
+
     /// A new connection to `peer` is up, and all that was under way on the old one is lost.
     pub fn handle_connected(&mut self, now: Duration, peer: Peer) {
         self.sources.handle_connected(now, peer);

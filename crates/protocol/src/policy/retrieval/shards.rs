@@ -49,6 +49,11 @@ impl Shard {
         self.standing.is_some_and(|it| !it.is_short_of_room)
     }
 
+    /// It is given little at first, and more as it shows that it keeps up.
+    pub fn restart(&mut self) {
+        (self.fetched, self.took) = (RESTARTED_RATE * MEMORY.0, MEMORY.0);
+    }
+
     /// So much time has passed with what it owes.
     pub fn age(&mut self, time: Duration) {
         let kept = (-time.as_secs_f64() / MEMORY.0).exp();

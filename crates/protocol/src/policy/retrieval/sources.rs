@@ -67,6 +67,8 @@ struct Source {
     asked_idle: Option<Duration>,
     /// In seconds: about the least time that it takes to begin an answer.
     distance: Option<f64>,
+    /// What is assumed until it has shown that.
+    guessed_distance: f64,
     /// The bytes that it has lately sent, and the seconds that it took for them.
     sent: f64,
     took: f64,
@@ -80,6 +82,10 @@ struct Source {
 }
 
 impl Source {
+    fn distance(&self) -> f64 {
+        self.distance.unwrap_or(self.guessed_distance)
+    }
+
     fn owed(&self) -> usize {
         self.open.iter().map(|open| open.question.bytes().saturating_sub(open.received)).sum()
     }
@@ -201,7 +207,7 @@ impl Sources {
             let spared = peer.seat().filter(|_| self.me.is_mirror());
             Forecast {
                 peer,
-                busy_for: source.distance.unwrap_or(0.0) + source.owed() as f64 / rate,
+                busy_for: source.distance() + source.owed() as f64 / rate,
                 rate,
                 handicap: spared.map_or(Duration::ZERO, |it| self.sparing.handicap(now, it)),
                 is_suspect: source.is_suspect,
@@ -231,7 +237,7 @@ impl Sources {
     pub fn distance_and_wait(&self, now: Duration, peer: ValidatorId) -> (Duration, Duration) {
         let source = &self.sources[&peer.into()];
         let waited = source.open.front().map_or(Duration::ZERO, |it| now - it.asked_at);
-        (Duration::from_secs_f64(source.distance.unwrap_or(0.0)), waited)
+        (Duration::from_secs_f64(source.distance()), waited)
     }
 
     /// Whether `peer` owes the answer to a question that is `meant`.
@@ -268,6 +274,15 @@ impl Sources {
 
     pub fn has_whole(&self, peer: Peer, slot: Slot) -> bool {
         self.sources[&peer].whole.contains(&slot)
+    }
+
+    /// Without these, a node that has just started would take the farthest validators, and those that
+    /// have yet to connect, for the nearest.
+    pub fn handle_round_trips(&mut self, round_trips: &[Option<Duration>]) {
+        for (seat, round_trip) in self.thresholds.validators().zip(round_trips) {
+            let source = self.sources.entry(seat.into()).or_default();
+            source.guessed_distance = round_trip.unwrap_or(UNCONNECTED).as_secs_f64();
+        }
     }
 
     pub fn handle_progress(&mut self, peer: Peer, whole: Range<Slot>) {
