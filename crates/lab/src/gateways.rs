@@ -24,7 +24,8 @@ use crate::clients::traffic::{Source, Traffic};
 use crate::clients::{Access, Accesses};
 use crate::record::Outside;
 use crate::resident::Resident;
-use crate::scenario::{Episode, Fault, Scenario};
+use crate::scenario::{Episode, Fault, Limits, Scenario};
+use crate::slow_disks;
 
 const READY_POLL: Duration = Duration::from_millis(50);
 
@@ -94,6 +95,7 @@ fn write_files(access: &Access, folder: &Path) -> Result<Vec<OsString>> {
 pub struct Keeper<'a> {
     gateway: &'a Gateway,
     programs: &'a Programs,
+    limits: &'a Limits,
     kills: Vec<&'a Episode>,
     process: Option<Child>,
 }
@@ -111,7 +113,7 @@ impl<'a> Keeper<'a> {
         let Resident { name, node, .. } = &gateway.resident;
         let is_own = |it: &&Episode| it.fault == Fault::KillGateway && it.nodes.contains(node);
         let kills = scenario.episodes.iter().filter(is_own).collect();
-        let mut keeper = Self { gateway, programs, kills, process: None };
+        let mut keeper = Self { gateway, programs, limits: &scenario.limits, kills, process: None };
         keeper.start()?;
         let alive = gateway.runtime.spawn(timeout_at(deadline, await_port(gateway.address)));
         tokio::select! {
@@ -158,7 +160,7 @@ impl<'a> Keeper<'a> {
         let Gateway { resident, arguments, .. } = self.gateway;
         let (tidelog, log) = (self.programs.tidelog()?, resident.open_log()?);
         let mut command = self.programs.tethered(&tidelog, resident.namespace.as_deref());
-        command.arg("gateway").args(arguments);
+        command.arg("gateway").args(arguments).envs(slow_disks::variables(self.limits)?);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let process = command.spawn().context("cannot start a gateway")?;
         resident.set_pid(process.id());

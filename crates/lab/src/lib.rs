@@ -20,6 +20,7 @@ pub mod report;
 pub mod resident;
 pub mod run;
 pub mod scenario;
+mod slow_disks;
 pub mod validators;
 pub mod verdict;
 mod words;

@@ -56,6 +56,8 @@ pub struct Limits {
     pub lane_batches_per_s: Option<u32>,
     pub lane_mb_per_s: Option<Spanned<Amount>>,
     pub lane_tx_per_s: Option<Spanned<Amount>>,
+    pub sync_ms: Option<Amount>,
+    pub witness_ms: Option<Amount>,
 }
 
 #[derive(Deserialize)]

@@ -69,6 +69,10 @@ pub struct Limits {
     pub lane_bytes_per_s: Option<u64>,
     /// Every lane's quota of transactions.
     pub lane_transactions_per_s: Option<u64>,
+    /// What is added to each sync of a node's or a gateway's folder.
+    pub sync_time: Duration,
+    /// What is added to each write to a witness.
+    pub witness_time: Duration,
 }
 
 /// An open-loop stream of transactions.

@@ -225,6 +225,8 @@ fn limits(source: &Source, table: &file::Limits) -> Result<Limits, Mistake> {
         lane_batches_per_s: table.lane_batches_per_s,
         lane_transactions_per_s: lane_tx_per_s.map(|rate| rate.ceil() as u64),
         lane_bytes_per_s: lane_mb_per_s.map(|mb| (mb * 1e6).round() as u64),
+        sync_time: table.sync_ms.map(|it| it.millis()).unwrap_or_default(),
+        witness_time: table.witness_ms.map(|it| it.millis()).unwrap_or_default(),
     })
 }
 

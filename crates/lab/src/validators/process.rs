@@ -14,6 +14,8 @@ use tokio::process::{Child, ChildStdin, ChildStdout};
 use super::Validator;
 use super::misbehaving::Orders;
 use crate::children::{Programs, tell};
+use crate::scenario::Limits;
+use crate::slow_disks;
 
 /// It is killed when this is dropped.
 pub struct Process {
@@ -36,6 +38,7 @@ impl Process {
     pub fn spawn(
         validator: &Validator,
         programs: &Programs,
+        limits: &Limits,
         misbehaviour_seed: Option<u64>,
     ) -> anyhow::Result<Self> {
         let (log, namespace) =
@@ -55,6 +58,7 @@ impl Process {
             command.arg("--charter").arg(charter);
         }
         command.arg("--config").arg(&validator.config).stderr(log);
+        command.envs(slow_disks::variables(limits)?);
         let mut child = command.spawn().context("cannot start a validator")?;
         let output = child.stdout.take().map(|output| BufReader::new(output).lines());
         let pipes = child.stdin.take().zip(output);

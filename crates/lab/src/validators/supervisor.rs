@@ -211,7 +211,8 @@ impl<'a> Supervisor<'a> {
         let needs_hooks = |it: &&Episode| matches!(it.fault, Fault::Lie(_) | Fault::FillDisk);
         let mut rng = self.scenario.rng(&format!("lies {}", self.validator.resident.node));
         let misbehaviour_seed = self.episodes.iter().any(needs_hooks).then(|| rng.random());
-        let process = Process::spawn(self.validator, self.programs, misbehaviour_seed)?;
+        let limits = &self.scenario.limits;
+        let process = Process::spawn(self.validator, self.programs, limits, misbehaviour_seed)?;
         self.validator.resident.set_pid(process.id());
         self.process = Some(process);
         Ok(())
