@@ -115,6 +115,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [review-of-the-bounded-start](review-of-the-bounded-start.md) | An independent attack on that start found a deleted segment beside the cue, a link that `fsck` followed, and two narrow gaps. |
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
+| [two-writes-of-the-witness](two-writes-of-the-witness.md) | Only votes wait for the witness, and a note in a bucket outlasts lost answers, hanging puts and limits. |
 | [one-witness-at-a-time](one-witness-at-a-time.md) | Each witness retires the one before it and links to the next, and an empty one waits for an operator. |
 | [attacking-catalogues-and-shards](attacking-catalogues-and-shards.md) | An independent test lost no share and hid no payment. But a mirror that had lost its last shard repaired itself for ever, and an outage of a bucket let repairs crowd out new batches. |
 | [attacking-the-witness-and-the-seal](attacking-the-witness-and-the-seal.md) | An independent test forked the log by a runbook, repaired two steps of a proof, and closed the gaps that were admitted. |

@@ -83,7 +83,8 @@ struct Notes {
     warnings: BTreeMap<&'static str, String>,
     /// How many reloads have had each outcome.
     reloads: BTreeMap<&'static str, u64>,
-    committing_since: Option<Instant>,
+    /// When the sync and the write to the witness began that are under way.
+    committing_since: Vec<Instant>,
     /// When it last had heard from enough peers to make a quorum with itself.
     quorum_heard: Instant,
     /// The same without those that say that they do not vote, or when it last saw a block.
@@ -115,7 +116,7 @@ impl StatusBoard {
             halt_count: 0,
             warnings: BTreeMap::new(),
             reloads: RELOAD_LABELS.map(|outcome| (outcome, 0)).into(),
-            committing_since: None,
+            committing_since: Vec::new(),
             quorum_heard: Instant::now(),
             voters_heard: Instant::now(),
             key_used_twice: false,
@@ -241,14 +242,16 @@ impl StatusBoard {
 
     /// Reports a commit as under way, and so as a stall if it is slow, until the result is dropped.
     pub fn time_commit(&self) -> impl Drop {
-        struct Timed<'a>(&'a StatusBoard);
+        struct Timed<'a>(&'a StatusBoard, Instant);
         impl Drop for Timed<'_> {
             fn drop(&mut self) {
-                self.0.notes.lock().committing_since = None;
+                let under_way = &mut self.0.notes.lock().committing_since;
+                under_way.iter().position(|it| *it == self.1).map(|it| under_way.remove(it));
             }
         }
-        self.notes.lock().committing_since = Some(Instant::now());
-        Timed(self)
+        let now = Instant::now();
+        self.notes.lock().committing_since.push(now);
+        Timed(self, now)
     }
 
     /// Keeps the figures about the mesh up to date, for ever.
@@ -423,7 +426,7 @@ impl StatusBoard {
             quota_used_percent: known.cluster.thresholds().validators().map(quota_used).collect(),
             ..Status::default()
         };
-        let mut stalls = Vec::from_iter(notes.committing_since.map(|since| since.elapsed()));
+        let mut stalls = Vec::from_iter(notes.committing_since.iter().map(Instant::elapsed));
         let summary = notes.summary.as_ref().map(|(summary, _)| summary);
         // One that asks for its horizon has nothing to write yet, and says what else it waits for.
         let is_asking =

@@ -15,10 +15,11 @@ use tidelog_core::{
 use crate::answer_budget::AnswerBudget;
 use crate::check_budget::CheckBudget;
 use crate::clock::Clock;
+use crate::coverage::{Coverage, Wait};
 use crate::env::Env;
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Outgoing, Step, Write};
-use crate::wire::{AvailabilityCertificate, DispersalMessage, Key, Message, Record};
+use crate::wire::{Key, Message, Record, WitnessStamp};
 
 /// What each peer may make this validator look up, sign or send again, in requests a second.
 const REQUESTS_PER_S: f64 = 200.0;
@@ -33,11 +34,13 @@ pub(crate) struct Context {
     pub signer: Arc<dyn Signer>,
     /// The epoch's [origin](Epoch::origin).
     pub origin: Digest,
+    pub coverage: Coverage,
     step: Step,
+    /// The step's messages whose wait is settled when it is closed.
+    posted: Vec<Outgoing>,
     /// Whether `step` has a record that peers will rely on.
     promised: bool,
-    /// Messages to itself. It may act on them before the sync, since all that follows from them
-    /// leaves after it.
+    /// Messages to itself, but for votes, which `coverage` holds back.
     loopback: VecDeque<Message>,
     request_budgets: Vec<RateLimiter>,
     answer_budget: AnswerBudget,
@@ -65,7 +68,9 @@ impl Context {
             verifier,
             signer,
             origin: Digest::ZERO,
+            coverage: Coverage::default(),
             step: Step::default(),
+            posted: Vec::new(),
             promised: false,
             loopback: VecDeque::new(),
         }
@@ -90,6 +95,7 @@ impl Context {
         self.env.first_block = epoch.first_block.block.number;
         self.env.first_leader = epoch.charter.terms().first_leader;
         self.retain_messages(|_| false);
+        self.coverage.raise_basis();
         self.clock.forget_peers();
         let thresholds = epoch.verifier.thresholds();
         if thresholds != self.env.thresholds {
@@ -103,8 +109,10 @@ impl Context {
 
     /// Drops the messages that have not left, unless `keeps` picks them.
     pub fn retain_messages(&mut self, keeps: fn(&Message) -> bool) {
-        self.step.now.retain(|it| keeps(&it.message));
-        self.step.after_sync.retain(|it| keeps(&it.message));
+        for queue in self.step.queues().into_iter().chain([&mut self.posted]) {
+            queue.retain(|it| keeps(&it.message));
+        }
+        self.coverage.retain_votes(keeps);
         self.loopback.retain(keeps);
     }
 
@@ -128,7 +136,7 @@ impl Context {
         self.env.now
     }
 
-    /// Sends once everything written so far is durable (rule K1), as do the next three.
+    /// Sends as soon as rules K1 and K7 allow for that kind of message, as do the next three.
     pub fn send(&mut self, to: ValidatorId, message: impl Into<Message>) {
         self.send_to([to].into_iter().collect(), message);
     }
@@ -149,10 +157,13 @@ impl Context {
     fn post(&mut self, mut to: ValidatorSet, message: Message, lazy: bool) {
         if to.contains(self.me()) {
             to.remove(self.me());
-            self.loopback.push_back(message.clone());
+            match message.is_vote() {
+                true => self.coverage.hold(message.clone()),
+                false => self.loopback.push_back(message.clone()),
+            }
         }
         if !to.is_empty() {
-            self.step.after_sync.push(Outgoing { to, message, lazy });
+            self.posted.push(Outgoing { to, message, lazy });
         }
     }
 
@@ -167,14 +178,6 @@ impl Context {
         let to: ValidatorSet = to.into_iter().filter(|peer| *peer != me).collect();
         if !to.is_empty() {
             self.step.now.push(Outgoing { to, message, lazy: false });
-        }
-    }
-
-    /// Sends a `certificate` as soon as rule K1 allows. An own one may hold an own vote that is not yet durable.
-    pub fn forward(&mut self, to: ValidatorSet, certificate: AvailabilityCertificate) {
-        match certificate.header.lane == self.me() {
-            true => self.send_to(to, DispersalMessage::Certified(certificate)),
-            false => self.send_now(to.iter(), DispersalMessage::Certified(certificate)),
         }
     }
 
@@ -245,25 +248,50 @@ impl Context {
         mem::take(&mut self.promised)
     }
 
-    /// Lets the step's votes and acks go only to `allowed` peers, and sends those a `preface` first.
-    pub fn preface_promises(
-        &mut self,
-        allowed: &ValidatorSet,
-        preface: impl FnOnce(&dyn Signer) -> Message,
-    ) {
-        let mut to = ValidatorSet::default();
-        self.step.after_sync.retain_mut(|outgoing| {
-            if outgoing.message.is_promise() {
-                outgoing.to.keep_only(allowed);
-                to.extend(outgoing.to.iter());
-            }
-            !outgoing.to.is_empty()
-        });
-        if !to.is_empty() {
-            // Lazy, so that it shares a packet with the promise that follows it.
-            let message = preface(&*self.signer);
-            self.step.after_sync.insert(0, Outgoing { to, message, lazy: true });
+    /// Ends the step, which may have a new `stamp`, and settles what each message waits for.
+    pub fn close_step(&mut self, stamp: Option<WitnessStamp>) {
+        self.coverage.close_step(self.env.now, stamp);
+        if self.coverage.has_covered_vote() {
+            self.env.wake_at(self.env.now);
         }
+        let step = &mut self.step;
+        (step.stamp, step.awaits_cover) = (stamp, self.coverage.holds_votes());
+        step.basis = self.coverage.basis().map_or(0, |it| it.counter);
+        for outgoing in self.posted.drain(..) {
+            match Wait::of(&outgoing.message, &self.env.rules) {
+                Wait::Nothing if self.coverage.is_basis_covered() => step.now.push(outgoing),
+                Wait::Nothing | Wait::Disk => step.after_sync.push(outgoing),
+                Wait::Witness => step.after_witness.push(outgoing),
+            }
+        }
+    }
+
+    /// Lets the closed step's promises go only to `allowed` peers. Returns who gets an ack, and who
+    /// gets a promise that waits for the witness.
+    pub fn restrict_promises(&mut self, allowed: &ValidatorSet) -> [ValidatorSet; 2] {
+        let [_, acked, promised] = self.step.queues().map(|queue| {
+            let mut to = ValidatorSet::default();
+            queue.retain_mut(|outgoing| {
+                if outgoing.message.is_promise() {
+                    outgoing.to.keep_only(allowed);
+                    to.extend(outgoing.to.iter());
+                }
+                !outgoing.to.is_empty()
+            });
+            to
+        });
+        [acked, promised]
+    }
+
+    /// Puts `message` ahead of the closed step's messages that have the same `wait`.
+    pub fn preface(&mut self, wait: Wait, to: ValidatorSet, message: Message) {
+        let queue = match wait {
+            Wait::Nothing => &mut self.step.now,
+            Wait::Disk => &mut self.step.after_sync,
+            Wait::Witness => &mut self.step.after_witness,
+        };
+        // Lazy, so that it shares a packet with the promise that follows it.
+        queue.insert(0, Outgoing { to, message, lazy: true });
     }
 
     pub fn has_loopback(&self) -> bool {
@@ -271,10 +299,11 @@ impl Context {
     }
 
     pub fn next_loopback(&mut self) -> Option<Message> {
-        self.loopback.pop_front()
+        self.coverage.take_covered_vote().or_else(|| self.loopback.pop_front())
     }
 
     pub fn take_step(&mut self) -> Step {
+        debug_assert!(self.posted.is_empty(), "a step is closed before it is taken");
         Step { epoch: self.epoch(), ..mem::take(&mut self.step) }
     }
 }

@@ -93,6 +93,9 @@ pub enum Input {
     Connected(ValidatorId),
     /// Every orderer waits for this before it takes part (rule X18).
     Witness(Testimony),
+    /// The witness has this [stamp](Step::stamp), and all that waited for it has been released. The
+    /// write took so long, which affects only speed.
+    Covered(WitnessStamp, Duration),
     /// What the machine's clocks show. Until the first of these, the clock is in doubt (rule T4).
     Clock(ClockReading),
     /// For this long, more input has always been waiting when a poll was over. It affects only speed (rule V8).
@@ -179,19 +182,27 @@ pub struct Step {
     pub entered: Option<Epoch>,
     /// To make durable: chunks, batches and blocks first, then all records at once or not at all.
     pub writes: Vec<Write>,
-    /// To send only once `writes`, and those of all earlier steps, are durable.
+    /// To send only once `writes`, and those of all earlier steps, are durable, and the witness has
+    /// `basis`.
     pub after_sync: Vec<Outgoing>,
-    /// To send at once. None of these commits the sender to anything.
+    /// To send only once the witness has `stamp` too, or else the last one before it (rule X18).
+    pub after_witness: Vec<Outgoing>,
+    /// To send at once. The sender may forget any of these without harm (rule K7).
     pub now: Vec<Outgoing>,
     /// A validator's answers to mirrors, to send together with `after_sync`.
     pub to_mirrors: Vec<(NodeId, FeedAnswer)>,
     /// A mirror's requests, to send at once.
     pub to_feeds: Vec<(ValidatorId, FeedRequest)>,
-    /// To announce together with `after_sync`.
+    /// To announce together with `after_sync`, unless they [wait longer](Event::waits_for_witness).
     pub events: Vec<Event>,
-    /// To give the witness once `writes` are durable. Neither this step's `after_sync` nor a later one's may leave
-    /// before the witness has it, or a later stamp (rule X18).
+    /// To give the witness once `writes` are durable, unless a later stamp takes its place. The
+    /// orderer must then be [told](Input::Covered).
     pub stamp: Option<WitnessStamp>,
+    /// The counter of this step's stamp or of an earlier one. It never falls (rule K7).
+    pub basis: u64,
+    /// Whether the orderer has work to do as soon as a stamp is covered. Otherwise it is enough to
+    /// tell it before the next poll.
+    pub awaits_cover: bool,
     /// How long its votes on batches may wait, so that they share a sync with later steps. If they do, further offers
     /// and certificates may wait with them.
     pub vote_delay: Duration,
@@ -239,13 +250,33 @@ pub enum Write {
 }
 
 impl Step {
+    /// Whether it has nothing to write, and nothing to release.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+            && self.after_sync.is_empty()
+            && self.after_witness.is_empty()
+            && self.to_mirrors.is_empty()
+            && self.events.is_empty()
+            && self.entered.is_none()
+    }
+
+    /// All its messages to validators.
+    pub fn messages(&self) -> impl Iterator<Item = &Outgoing> {
+        self.now.iter().chain(&self.after_sync).chain(&self.after_witness)
+    }
+
+    /// The three lists that hold them.
+    pub fn queues(&mut self) -> [&mut Vec<Outgoing>; 3] {
+        [&mut self.now, &mut self.after_sync, &mut self.after_witness]
+    }
+
     /// How long all that it does after `now` may wait.
     pub fn allowed_delay(&self) -> Duration {
         let can_wait = |it: &Outgoing| {
             it.lazy || matches!(it.message, Message::Dispersal(DispersalMessage::Vote(..)))
         };
         let only_votes = self.stored_chunks().next().is_some()
-            && self.after_sync.iter().all(can_wait)
+            && self.after_sync.iter().chain(&self.after_witness).all(can_wait)
             && self.to_mirrors.is_empty()
             && self.events.is_empty()
             && self.entered.is_none();
@@ -338,6 +369,14 @@ pub enum Event {
     },
     /// A block is durable. After a fast-forward, it does not follow the last one announced.
     Block(Arc<FullBlock>),
+}
+
+impl Event {
+    /// Whether it says that the validator keeps a batch, which a disk that is put back would undo.
+    /// All other news is about decided blocks, or promises nothing (rule K7).
+    pub fn waits_for_witness(&self) -> bool {
+        matches!(self, Self::Sealed(..) | Self::Accepted { .. } | Self::Recoded { .. })
+    }
 }
 
 /// Why a submission or barrier was not taken.

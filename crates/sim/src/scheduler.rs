@@ -143,7 +143,7 @@ impl Plan {
         match body {
             ViewMessage::Propose(_) => from_winner && self.stops_at == Stage::Proposal,
             ViewMessage::LockCertificate(_) => from_winner && !self.shown.contains(packet.to),
-            ViewMessage::CommitVote(_) => {
+            ViewMessage::CommitVote(..) => {
                 packet.to == self.winner && self.stops_at != Stage::CommitCertificate
             }
             ViewMessage::CommitCertificate(_) => from_winner,

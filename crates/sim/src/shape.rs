@@ -33,6 +33,10 @@ pub struct Shape {
     pub lying_mirrors: Vec<NodeId>,
     /// The longest that a sync takes on a healthy disk.
     pub sync_time: Duration,
+    /// What a commit takes besides, for each file that it really syncs.
+    pub time_of_each_sync: Duration,
+    /// How long each write to a witness takes.
+    pub witness_time: Duration,
     /// The budget of each chunk store.
     pub chunk_budget: u64,
     /// The budget of each whole log.
@@ -65,6 +69,8 @@ impl Shape {
             mirrors: 0,
             lying_mirrors: Vec::new(),
             sync_time: Duration::from_millis(2),
+            time_of_each_sync: Duration::ZERO,
+            witness_time: Duration::ZERO,
             chunk_budget: 1_000_000_000,
             log_budget: None,
             kept_archives: None,

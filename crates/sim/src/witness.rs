@@ -79,6 +79,8 @@ impl Signer for Watched {
 enum Subject {
     Header(BatchId),
     Batch(ValidatorId, BatchId),
+    /// In a view 0 that has a leader.
+    FirstProposal(BlockNumber),
     Proposal(BlockNumber, View),
     Lock(BlockNumber, View, ValidatorId),
     Commit(BlockNumber, View, ValidatorId),
@@ -106,6 +108,11 @@ impl Witness {
     /// A validator that has lost its disk may sign another header or lane vote for one height.
     pub fn pardon_lanes(&mut self) {
         self.said.retain(|subject, _| !matches!(subject, Subject::Header(_) | Subject::Batch(..)));
+    }
+
+    /// A first leader proposes before that is durable, so a restart may make it propose again (rule K7).
+    pub fn pardon_first_proposals(&mut self) {
+        self.said.retain(|subject, _| !matches!(subject, Subject::FirstProposal(_)));
     }
 
     /// A validator that knows that it has lost its memory must keep out of every instance that it
@@ -140,17 +147,18 @@ impl Witness {
                 return;
             }
             Message::Agreement(message) => match &message.body {
-                ViewMessage::LockVote(vote)
-                | ViewMessage::CommitVote(vote)
+                ViewMessage::LockVote(_, vote)
+                | ViewMessage::CommitVote(_, vote)
                 | ViewMessage::VoteCopy(_, _, vote) => vote,
                 ViewMessage::ViewChange(view_change) => &view_change.vote,
                 ViewMessage::Propose(proposal) => {
                     self.reach(who, message.instance, message.view);
-                    self.is_new(
-                        who,
-                        Subject::Proposal(message.instance, message.view),
-                        proposal.cut,
-                    );
+                    let is_led = proposal.compact.as_ref().and_then(|it| it.timestamp.known());
+                    let subject = match (message.view, is_led) {
+                        (View(0), Some(_)) => Subject::FirstProposal(message.instance),
+                        _ => Subject::Proposal(message.instance, message.view),
+                    };
+                    self.is_new(who, subject, proposal.cut);
                     return;
                 }
                 ViewMessage::NewView(new_view) => {

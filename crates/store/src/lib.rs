@@ -75,7 +75,7 @@ mod witness;
 mod witness_list;
 mod writer;
 
-pub use archive::{Archive, BucketArchive, FolderArchive, packs::ArchivePlace};
+pub use archive::{Archive, BucketArchive, FolderArchive, NoteTrouble, packs::ArchivePlace};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;

@@ -18,6 +18,7 @@ use std::{
     path::{Path, PathBuf},
     str::FromStr,
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -26,7 +27,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{Digest, codec};
 
 use crate::{
-    Archive, ArchiveKey, Owner, Store,
+    Archive, ArchiveKey, NoteTrouble, Owner, Store,
     disk::if_present,
     durable,
     safety::journal::{Site, Witnessed},
@@ -35,6 +36,8 @@ use crate::{
 const MAC_BYTES: usize = 32;
 /// What a lineage begins with, so that its MAC is good for no stamp.
 const LINEAGE_TAG: &str = "lineage";
+/// How long a write rides out a bucket's failures. A validator counts as halted after 10 s anyway.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A validator's witness. A call may take any time.
 pub struct Witness {
@@ -44,6 +47,7 @@ pub struct Witness {
     key: ArchiveKey,
     /// Its lineage, as that was last read or written.
     lineage: Option<Bytes>,
+    patience: Duration,
 }
 
 /// What a witness knows of the validator's other witnesses. A place without one is no witness yet.
@@ -119,7 +123,24 @@ impl Witness {
     }
 
     fn new(place: Place, Owner { cluster, node }: Owner, key: ArchiveKey) -> Self {
-        Self { place, name: format!("witness-{node}.{cluster}"), key, lineage: None }
+        Self {
+            place,
+            name: format!("witness-{node}.{cluster}"),
+            key,
+            lineage: None,
+            patience: PATIENCE,
+        }
+    }
+
+    /// The same witness, for a caller that tries a failed write again in its own time.
+    pub fn without_patience(self) -> Self {
+        Self { patience: Duration::ZERO, ..self }
+    }
+
+    /// What makes its writes slow, if that is known.
+    pub fn trouble(&self) -> Option<NoteTrouble> {
+        let Place::Archive(archive, _) = &self.place else { return None };
+        archive.note_trouble()
     }
 
     /// Where it is.
@@ -136,11 +157,16 @@ impl Witness {
         match &self.place {
             Place::Archive(archive, _) => {
                 let note = archive.get(&self.name)?;
-                let stamp = note.as_ref().and_then(|it| self.decode(it));
+                // Earlier releases wrote no nonce.
+                let decode = |it| self.decode::<(T, u64)>(it).map(|it| it.0).or(self.decode(it));
+                let stamp = note.as_deref().and_then(decode);
                 self.place = Place::Archive(archive.clone(), note);
                 Ok(Vec::from_iter(stamp))
             }
             Place::Folder(folder, _) => {
+                // A dead mount that is kept open could not be unmounted.
+                let folder = &folder.clone();
+                self.place = Place::Folder(folder.clone(), None);
                 let opened = File::open(folder).map_err(|cause| naming(folder, cause))?;
                 let notes = self.notes_in::<T>(folder).map_err(|cause| naming(folder, cause))?;
                 let (notes, stamps) = notes.into_iter().unzip();
@@ -157,10 +183,10 @@ impl Witness {
     {
         match &self.place {
             Place::Archive(archive, old) => {
-                let note = Bytes::from(self.encode(stamp));
-                if !archive.replace(&self.name, old.as_ref(), note.clone())? {
-                    return Err(changed());
-                }
+                let note_with = |nonce: u64| self.encode(&(stamp, nonce)).into();
+                let note =
+                    archive.replace_note(&self.name, old.as_ref(), &note_with, self.patience);
+                let note = note?.ok_or_else(changed)?;
                 self.place = Place::Archive(archive.clone(), Some(note));
                 Ok(())
             }
@@ -300,6 +326,19 @@ mod tests {
     use tidelog_core::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_note_in_a_bucket_is_read_though_an_earlier_release_gave_it_no_nonce() {
+        let (disk, cluster) = (Arc::new(crate::MemoryDisk::new(0)), Digest::ZERO);
+        let archive = Arc::new(crate::FolderArchive::new(disk));
+        let (owner, key) =
+            (Owner { cluster, node: NodeId(0) }, ArchiveKey::derive(&[1; 32], cluster));
+        let mut witness = Witness::in_archive(archive.clone(), owner, key);
+        archive.put(&witness.name, witness.encode(&7_u64).into()).unwrap();
+        assert_eq!(witness.read::<u64>().unwrap(), [7]);
+        witness.write(&8_u64).unwrap();
+        assert_eq!(witness.read::<u64>().unwrap(), [8]);
+    }
 
     #[test]
     fn a_note_in_the_form_of_0_3_0_is_read_and_then_replaced() {

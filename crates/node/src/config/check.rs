@@ -90,19 +90,12 @@ fn limits(limits: Limits) -> Checked {
 }
 
 fn archive(Archive { bucket, options, .. }: &Archive) -> Checked {
-    let has_name = |url: &str| {
-        url.strip_prefix("s3://").is_some_and(|rest| {
-            let name = rest.split('/').next().unwrap_or_default();
-            !name.is_empty()
-                && name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
-        })
-    };
     match bucket {
         None if !options.is_empty() => wrong(
             "`archive.options` are given, but no `archive.bucket`",
             "name the bucket, or take the options out to use a local folder",
         ),
-        Some(url) if !has_name(url) => wrong(
+        Some(url) if !has_bucket_name(url) => wrong(
             "`archive.bucket` is not an S3 address",
             "write it as \"s3://bucket/prefix\", or leave it out for a local folder",
         ),
@@ -110,8 +103,25 @@ fn archive(Archive { bucket, options, .. }: &Archive) -> Checked {
     }
 }
 
+fn has_bucket_name(url: &str) -> bool {
+    url.strip_prefix("s3://").is_some_and(|rest| {
+        let name = rest.split('/').next().unwrap_or_default();
+        !name.is_empty() && name.chars().all(|it| it.is_ascii_alphanumeric() || "-._".contains(it))
+    })
+}
+
 /// This goes by the folder's name alone. To look at it could take for ever, on a mount whose server is gone.
 fn witness(file: &NodeFile) -> Checked {
+    if let Some(bucket) = &file.witness.bucket {
+        if file.witness.folder.is_some() {
+            return wrong("`witness.bucket` and `witness.folder` are both set", "keep one of them");
+        }
+        let is_same = |it: &String| it.trim_end_matches('/') == bucket.trim_end_matches('/');
+        if !has_bucket_name(bucket) || file.archive.bucket.as_ref().is_none_or(is_same) {
+            let remedy = "write it as \"s3://bucket/prefix\", and name another in `archive.bucket`";
+            return wrong("`witness.bucket` is no second place on the archive's server", remedy);
+        }
+    }
     let Some(folder) = file.witness.folder.as_deref().map(normalized) else { return Ok(()) };
     if folder.starts_with(normalized(&file.data))
         || file.data.canonicalize().is_ok_and(|data| folder.starts_with(data))

@@ -136,6 +136,9 @@ pub struct Witness {
     /// A folder on another device, which is not restored together with the data folder. Without it,
     /// the witness is the archive's bucket, unless `same_disk` holds.
     pub folder: Option<PathBuf>,
+    /// `s3://BUCKET/PREFIX` on the archive's server, in the place of the archive's bucket. So that
+    /// one can keep versions, while this one keeps none of its many notes.
+    pub bucket: Option<String>,
     /// Whether the witness may share the data folder's file system. It is then the folder `witness` beside this
     /// file, unless another is named. By default that holds for a cluster on loopback.
     // Gains a rehearsal on several machines with no set-up. Off there because a snapshot of that file system
@@ -152,6 +155,6 @@ pub struct Witness {
 
 impl Default for Witness {
     fn default() -> Self {
-        Self { folder: None, same_disk: None, wait: true }
+        Self { folder: None, bucket: None, same_disk: None, wait: true }
     }
 }

@@ -1,4 +1,4 @@
-//! The `commit` thread: makes steps durable in groups, has the witness cover each group, and then releases it.
+//! The `commit` thread: makes steps durable in groups, and hands each group on to be released.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -6,17 +6,17 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 use std::{io, mem};
 
-use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{Step, Write};
 use tidelog_store::{Commit, Error, Store};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 
+use super::cover::{Cover, Covered};
 use super::{Outlet, stage};
 use crate::status::StatusBoard;
 use crate::witnessing::Keeper;
 
-/// The most that may wait for the disk. Beyond it ordering stops taking input, so that a slow disk
-/// slows peers and clients down and does not fill the memory.
+/// The most that may wait for the disk or the witness. Beyond it ordering stops taking input, so
+/// that a slow disk slows peers and clients down and does not fill the memory.
 const WAITING_BYTES: u32 = 32 << 20;
 /// What a step counts for besides its chunks and batches.
 const STEP_BYTES: usize = 16 << 10;
@@ -38,7 +38,8 @@ pub(super) struct Committer {
     held: Vec<Step>,
     held_until: Option<Duration>,
     outlet: Outlet,
-    thread: JoinHandle<Result<(), Error>>,
+    cover: Cover,
+    threads: [JoinHandle<Result<(), Error>>; 2],
 }
 
 /// A commit has failed, and none will follow.
@@ -50,12 +51,16 @@ impl Committer {
         witness: Option<Arc<Keeper>>,
         outlet: Outlet,
         board: Arc<StatusBoard>,
+        covered: watch::Sender<Option<Covered>>,
     ) -> io::Result<Self> {
         let (steps, waiting) = mpsc::unbounded_channel();
-        let writer = Writer { store, witness, outlet: outlet.clone(), board, waiting };
-        let thread = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
-        let room = Arc::new(Semaphore::new(WAITING_BYTES as usize));
-        Ok(Self { steps, room, held: Vec::new(), held_until: None, outlet, thread })
+        let (cover, covering) =
+            Cover::start(store.clone(), witness, outlet.clone(), board.clone(), covered)?;
+        let writer = Writer { store, cover: cover.clone(), outlet: outlet.clone(), board, waiting };
+        let writing = thread::Builder::new().name("commit".into()).spawn(move || writer.run())?;
+        let (room, threads) =
+            (Arc::new(Semaphore::new(WAITING_BYTES as usize)), [writing, covering]);
+        Ok(Self { steps, room, held: Vec::new(), held_until: None, outlet, cover, threads })
     }
 
     /// Carries out `step`, or holds it and says by when it must be given the next. This waits only while too much is
@@ -66,12 +71,7 @@ impl Committer {
         mut step: Step,
     ) -> Result<Option<Duration>, Failed> {
         self.outlet.send(&mut step);
-        let has_messages = !step.after_sync.is_empty() || !step.to_mirrors.is_empty();
-        if !step.writes.is_empty()
-            || has_messages
-            || !step.events.is_empty()
-            || step.entered.is_some()
-        {
+        if !step.is_empty() {
             let due = now + step.allowed_delay();
             self.held_until = Some(self.held_until.map_or(due, |it| it.min(due)));
             self.held.push(step);
@@ -84,11 +84,12 @@ impl Committer {
     }
 
     async fn hand_over(&self, steps: Vec<Step>) -> Result<(), Failed> {
-        // A failure closes the channel before it gives back any room, so the order of these two
-        // tests matters.
-        let all_durable =
-            self.room.available_permits() == WAITING_BYTES as usize && !self.steps.is_closed();
-        if all_durable && steps.iter().all(|step| step.writes.is_empty()) {
+        // A failure closes a channel before it gives back any room, so the order of these tests
+        // matters.
+        let all_covered = self.room.available_permits() == WAITING_BYTES as usize
+            && !self.steps.is_closed()
+            && !self.cover.has_failed();
+        if all_covered && steps.iter().all(|step| step.writes.is_empty()) {
             self.outlet.release(steps);
             return Ok(());
         }
@@ -97,14 +98,19 @@ impl Committer {
     }
 
     pub async fn failed(&self) -> Result<Infallible, Failed> {
-        self.steps.closed().await;
+        tokio::select! {
+            () = self.steps.closed() => {}
+            () = self.cover.failed() => {}
+        }
         Err(Failed)
     }
 
-    /// Lets the steps that are waiting become durable, or says why they did not.
+    /// Lets the steps that are waiting become durable and covered, or says why they did not.
     pub fn finish(self) -> Result<(), Error> {
-        drop(self.steps);
-        self.thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+        drop((self.steps, self.cover));
+        let [written, covered] =
+            self.threads.map(|it| it.join().unwrap_or_else(|it| std::panic::resume_unwind(it)));
+        written.and(covered)
     }
 }
 
@@ -127,7 +133,7 @@ fn weight(steps: &[Step]) -> u32 {
 
 struct Writer {
     store: Arc<Store>,
-    witness: Option<Arc<Keeper>>,
+    cover: Cover,
     outlet: Outlet,
     board: Arc<StatusBoard>,
     waiting: mpsc::UnboundedReceiver<Waiting>,
@@ -143,36 +149,22 @@ impl Writer {
             let chunks = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
             let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));
             writes.for_each(|write| stage(&mut commit, write));
-            let stamp = steps.iter().rev().find_map(|step| step.stamp);
-            if let Err(error) = self.commit_and_cover(commit, stamp) {
+            self.cover.stage(&mut commit);
+            if let Err(error) = self.commit(&commit) {
                 self.waiting.close();
                 return Err(error);
             }
-            self.outlet.release(steps);
+            self.cover.on_durable(steps, room);
             chunks.into_iter().for_each(|header| self.outlet.reading.stored(header));
-            drop(room);
         }
         Ok(())
-    }
-
-    fn commit_and_cover(
-        &self,
-        mut commit: Commit,
-        stamp: Option<WitnessStamp>,
-    ) -> Result<(), Error> {
-        let _timed = self.board.time_commit();
-        let Some((witness, stamp)) = self.witness.as_ref().zip(stamp) else {
-            return self.commit(&commit);
-        };
-        witness.stage(&mut commit);
-        self.commit(&commit)?;
-        witness.cover(&self.store, stamp)
     }
 
     fn commit(&self, commit: &Commit) -> Result<(), Error> {
         if commit.is_empty() {
             return Ok(());
         }
+        let _timed = self.board.time_commit();
         let mut outcome = self.store.commit(commit);
         if let Err(full @ Error::ChunksFull { .. }) = &outcome {
             self.board.halt(full);

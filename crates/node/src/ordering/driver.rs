@@ -17,6 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Outlet;
 use super::commit::{Committer, Failed};
+use super::cover::Covered;
 use super::inbound::{self, Inbound};
 use super::trace;
 use crate::clock::{self, Confirmation};
@@ -55,6 +56,7 @@ pub(crate) fn begin(
 ) -> io::Result<Incarnation> {
     let Environment { store, board, peers, clients, testimony, witness, outlet } = environment;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
+    let (on_covered, covered) = watch::channel(None);
     let mut driver = Driver {
         epoch: orderer.summary().epoch,
         orderer,
@@ -64,7 +66,8 @@ pub(crate) fn begin(
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
         known: outlet.epochs.watch_known(),
-        committer: Committer::start(store, witness, outlet, board.clone())?,
+        committer: Committer::start(store, witness, outlet, board.clone(), on_covered)?,
+        covered,
         board,
         peers,
         clients,
@@ -119,6 +122,7 @@ struct Driver {
     epochs: Arc<Epochs>,
     known: watch::Receiver<Arc<Known>>,
     committer: Committer,
+    covered: watch::Receiver<Option<Covered>>,
     state: VotingState,
     /// As in the last summary.
     disk_was_old: u64,
@@ -132,6 +136,9 @@ impl Driver {
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));
             self.read_clock();
+            if self.covered.has_changed().is_ok_and(|it| it) {
+                self.hear_of_cover();
+            }
             let step = self.orderer.poll(self.start.elapsed());
             self.epoch = step.epoch;
             if let Some(epoch) = &step.entered {
@@ -143,7 +150,7 @@ impl Driver {
             trace::step(&step);
             step.shown_uplink.into_iter().for_each(|rate| self.mesh.on_burst(rate));
             let wake = self.orderer.deadline().min(self.summarise());
-            let has_time = !step.vote_delay.is_zero();
+            let (has_time, awaits_cover) = (!step.vote_delay.is_zero(), step.awaits_cover);
             let held_until = self.committer.carry_out(self.start.elapsed(), step).await?;
             let wake = wake.min(held_until.unwrap_or(wake));
             // It will soon wake up for the votes that are held, and each wake-up costs about as much as a signature check.
@@ -156,6 +163,7 @@ impl Driver {
                 biased;
                 Err(failed) = self.committer.failed() => return Err(failed),
                 Ok(()) = self.testimony.changed() => self.hear_witness(),
+                Ok(()) = self.covered.changed(), if awaits_cover => self.hear_of_cover(),
                 Ok(()) = self.known.changed() => {}
                 Ok(()) = self.confirmation.changed() => {}
                 event = self.peers.recv_urgent(can_wait) => {
@@ -216,6 +224,11 @@ impl Driver {
     fn hear_witness(&mut self) {
         let testimony = self.testimony.borrow_and_update().clone();
         testimony.into_iter().for_each(|it| self.handle(Input::Witness(it)));
+    }
+
+    fn hear_of_cover(&mut self) {
+        let covered = *self.covered.borrow_and_update();
+        covered.into_iter().for_each(|(stamp, took)| self.handle(Input::Covered(stamp, took)));
     }
 
     fn handle(&mut self, input: Input) {

@@ -2,19 +2,23 @@
 //! client port.
 //!
 //! [`create`], [`open`] and [`stage`] are all that lies between the state machine and the stores.
-//! They are synchronous, so the simulator runs them too. A real validator adds two threads:
+//! They are synchronous, so the simulator runs them too. A real validator adds three threads:
 //!
 //! ```text
-//! mesh, port ──▶ `ordering` ──steps──▶ `commit` ──after the sync──▶ mesh, port, reading
+//! mesh, port ──▶ `ordering` ──steps──▶ `commit` ──stamps──▶ `cover`
+//!                    │ at once            │ after the sync     │ after the witness's write
+//!                    ▼                    ▼                    ▼
+//!                  mesh          mesh, port, reading       mesh, port
 //! ```
 //!
-//! The first goes on while the second waits for the disk, and all the steps that are made meanwhile
-//! share the next sync. A step's promises are handed over together with its writes, so none can
-//! leave before those are durable (rule K1). When a commit fails both end, and what they held in
-//! memory is dropped.
+//! Each goes on while the next one waits, and all the steps that are made meanwhile share the next
+//! sync or write. A step's votes are handed over together with its writes, so none can leave before
+//! those are durable and covered (rules K1 and X18). When a commit or the witness fails all three
+//! end, and what they held in memory is dropped.
 
 mod chains;
 mod commit;
+mod cover;
 mod driver;
 mod inbound;
 mod mirroring;

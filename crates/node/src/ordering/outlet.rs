@@ -36,17 +36,18 @@ impl Outlet {
         }
     }
 
-    /// Sends the messages and events of `steps` that had to wait for the sync. Their writes, and
-    /// all earlier ones, must be durable, and the witness must have their stamps.
+    /// Sends the messages and events of `steps`, which must have nothing left to wait for.
     pub(super) fn release(&self, steps: impl IntoIterator<Item = Step>) {
         let mut outbox = self.mesh.outbox();
-        for Step { epoch, entered, after_sync, to_mirrors, events, .. } in steps {
+        for Step { epoch, entered, after_sync, after_witness, to_mirrors, events, .. } in steps {
             if let Some(entered) = entered {
                 self.quota_use.enter(&*entered.verifier);
                 self.reading.epoch(entered.clone());
                 self.epochs.on_durable(entered);
             }
-            after_sync.into_iter().for_each(|outgoing| self.post(&mut outbox, epoch, outgoing));
+            for outgoing in after_sync.into_iter().chain(after_witness) {
+                self.post(&mut outbox, epoch, outgoing);
+            }
             for (mirror, answer) in to_mirrors {
                 outbox.send(mirror, Channel::Control, answer.to_wire(epoch), Urgency::Prompt);
             }

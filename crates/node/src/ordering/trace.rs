@@ -27,7 +27,7 @@ pub(super) fn step(step: &Step) {
     if !enabled!(target: "steps", Level::DEBUG) {
         return;
     }
-    for Outgoing { to, message, .. } in step.now.iter().chain(&step.after_sync) {
+    for Outgoing { to, message, .. } in step.messages() {
         match (describe(message), to.iter().next().filter(|_| to.len() == 1)) {
             (Some(what), Some(peer)) => debug!(target: "steps", "sent {what} to {peer}"),
             (Some(what), None) => debug!(target: "steps", "sent {what} to {} peers", to.len()),
@@ -58,9 +58,9 @@ fn describe(message: &Message) -> Option<String> {
                 ViewMessage::Propose(_) => "proposal",
                 ViewMessage::WantCut(_) => "want-cut",
                 ViewMessage::Cut(..) => "cut",
-                ViewMessage::LockVote(_) => "lock-vote",
+                ViewMessage::LockVote(..) => "lock-vote",
                 ViewMessage::LockCertificate(_) => "lock",
-                ViewMessage::CommitVote(_) => "commit-vote",
+                ViewMessage::CommitVote(..) => "commit-vote",
                 ViewMessage::CommitCertificate(_) => "commit",
                 ViewMessage::VoteCopy(..) => "vote-copy",
                 ViewMessage::CoinShare(_) => "coin-share",

@@ -1,6 +1,6 @@
 //! The witness that votes wait for, and what it says about a disk (rule X18).
 //!
-//! A stamp is durable on the disk before it goes to the witness, and at the witness before anything that it stands
+//! A stamp is durable on the disk before it goes to the witness, and at the witness before any vote that it stands
 //! for leaves. So a disk that has the witness's stamp has all that the validator has ever promised.
 //!
 //! This knows no thread or clock, so the simulator runs it too.
@@ -10,7 +10,7 @@ use std::io;
 
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Lineage, Site, Store, Witness, Witnessed};
+use tidelog_store::{Commit, Error, Lineage, NoteTrouble, Site, Store, Witness, Witnessed};
 
 use super::succession::{Appointment, Obstacle, Succession, Surroundings, reach, word_for};
 
@@ -34,6 +34,11 @@ impl Gate {
     /// Where the witness is.
     pub fn site(&self) -> Site {
         self.witness.site()
+    }
+
+    /// See [`Witness::trouble`].
+    pub(super) fn trouble(&self) -> Option<NoteTrouble> {
+        self.witness.trouble()
     }
 
     /// Reads the witness and all former ones, and holds them against what the journal of `store` knows.
@@ -130,13 +135,13 @@ impl Gate {
         listed.insert(site);
         store.list_witnesses(&listed)?;
         self.covered = Some(counter);
-        self.stage(commit);
+        commit.witnessed = self.witnessed();
         Ok(())
     }
 
-    /// Has `commit` tell the journal how far the witness has come.
-    pub fn stage(&self, commit: &mut Commit) {
-        commit.witnessed = self.covered.map(|counter| Witnessed { site: self.site(), counter });
+    /// How far the witness has come, for a commit to tell the journal.
+    pub fn witnessed(&self) -> Option<Witnessed> {
+        self.covered.map(|counter| Witnessed { site: self.site(), counter })
     }
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
@@ -152,7 +157,7 @@ impl Gate {
         self.covered = Some(stamp.counter);
         if store.witnessed().is_none_or(|it| it.site != self.site()) {
             let mut commit = Commit::default();
-            self.stage(&mut commit);
+            commit.witnessed = self.witnessed();
             store.commit(&commit)?;
         }
         store.list_witnesses(&(&self.gone | &[self.site()].into()))

@@ -1,4 +1,4 @@
-//! A running validator's [`Gate`], which the commit thread writes to, and which is read while nothing vouches for the disk.
+//! A running validator's [`Gate`], which the `cover` thread writes to, and which is read while nothing vouches for the disk.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -8,13 +8,13 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Site, Store};
+use tidelog_store::{Error, NoteTrouble, Site, Store, Witnessed};
 use tokio::sync::watch;
 
 use super::evidence::Evidence;
 use super::gate::Gate;
 use super::gone::Lookout;
-use super::place::{Folder, HANGS_AFTER, prepare};
+use super::place::{Folder, HANGS_AFTER};
 use super::sites::Sites;
 use super::succession::{Obstacle, Surroundings};
 use crate::status::StatusBoard;
@@ -26,6 +26,8 @@ const LOG_AGAIN_AFTER: Duration = Duration::from_secs(10);
 
 pub(crate) struct Keeper {
     state: Mutex<State>,
+    /// What the gate said after its last write, for commits that must not wait for the next.
+    witnessed: Mutex<Option<Witnessed>>,
     health: Arc<Mutex<Health>>,
     /// `None` for a bucket.
     folder: Option<Folder>,
@@ -41,6 +43,7 @@ struct State {
     gate: Gate,
     lookouts: BTreeMap<Site, Lookout>,
     standing: Standing,
+    trouble: Option<NoteTrouble>,
 }
 
 #[derive(PartialEq)]
@@ -55,7 +58,7 @@ enum Standing {
 struct Health {
     /// How long the present call has lasted. It counts looks, so that a pause of the process is no hang.
     waited: Option<Duration>,
-    /// Whether that call is a write, which the commit thread is in.
+    /// Whether that call is a write, which votes wait for.
     holds_up_votes: bool,
     /// The former witness that this call has last turned to.
     former: Option<Site>,
@@ -86,9 +89,12 @@ impl Keeper {
         });
         let surroundings = Surroundings { open, last_counter, ..sites.surroundings() };
         let gate = Gate::new(sites.present(folder.as_ref()), surroundings);
-        let state = State { gate, lookouts: BTreeMap::new(), standing: Standing::Open }.into();
+        let state =
+            State { gate, lookouts: BTreeMap::new(), standing: Standing::Open, trouble: None }
+                .into();
         let store = Arc::downgrade(store);
-        Self { state, health, folder, sites, store, evidence, board, covered }
+        let witnessed = Mutex::default();
+        Self { state, witnessed, health, folder, sites, store, evidence, board, covered }
     }
 
     /// Reads the witness, unless there is no question left for it to answer.
@@ -105,7 +111,7 @@ impl Keeper {
     }
 
     fn read(&self, state: &mut State, store: &Store) -> io::Result<Testimony> {
-        prepare(self.folder.as_ref(), store)?;
+        self.sites.prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
         // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
@@ -113,15 +119,21 @@ impl Keeper {
         Ok(testimony)
     }
 
-    /// See [`Gate::stage`].
-    pub fn stage(&self, commit: &mut Commit) {
-        self.state.lock().gate.stage(commit);
+    /// See [`Gate::witnessed`].
+    pub fn witnessed(&self) -> Option<Witnessed> {
+        self.witnessed.lock().clone()
     }
 
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
         let mut state = self.state.lock();
         let outcome = self.watched(true, || state.gate.cover(store, stamp));
+        *self.witnessed.lock() = state.gate.witnessed().filter(|_| outcome.is_ok());
+        let trouble = state.gate.trouble();
+        if std::mem::replace(&mut state.trouble, trouble) != trouble {
+            trouble.inspect(|it| tracing::warn!("{it}"));
+            self.board.set_warning("witness's bucket", trouble.map(|it| it.to_string()));
+        }
         if outcome.is_err() {
             state.standing = Standing::Open;
             self.evidence.update(|it| it.witness = None);

@@ -1,7 +1,7 @@
 //! What tells a validator whether its disk is its newest (rule X18).
 //!
-//! The *witness* is a folder off the disk, or else the bucket. The commit thread writes each stamp there before it
-//! releases anything. The trail, and a bucket beside a folder, get a stamp each second from threads of their own.
+//! The *witness* is a folder off the disk, or else the bucket. The `cover` thread writes each stamp there before it
+//! releases any vote. The trail, and a bucket beside a folder, get a stamp each second from threads of their own.
 //! A start reads all of them, and the orderer judges what they say before it hands out a stamp to write.
 
 mod backing;
@@ -77,7 +77,7 @@ impl Witnessing {
             return Ok(witnessing);
         }
         let (folder, cluster) = (Folder::of(config)?, config.store_settings().owner().cluster);
-        let sites = Arc::new(Sites::new(config, bucket));
+        let sites = Arc::new(Sites::new(config, bucket)?);
 
         let trailing = folder.as_ref().and_then(|_| sites.in_bucket());
         let awaits_bucket = trailing.is_some() && config.file.witness.wait;
@@ -108,7 +108,8 @@ impl Witnessing {
         };
         keep(Note::Trail(Trail::new(config.data(), cluster)), |it| &mut it.trail)?;
         if let Some(witness) = trailing {
-            keep(Note::Bucket(witness, Arc::downgrade(store)), |it| &mut it.bucket)?;
+            let note = Note::Bucket(witness.without_patience(), Arc::downgrade(store));
+            keep(note, |it| &mut it.bucket)?;
         }
         witnessing.keeper = Some(keeper.clone());
         witnessing.spawn(move |stopped| {

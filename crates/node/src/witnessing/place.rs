@@ -5,7 +5,7 @@ use std::path::{self, PathBuf};
 use std::time::Duration;
 
 use tidelog_core::FileError;
-use tidelog_store::{Store, durable};
+use tidelog_store::durable;
 
 use super::backing::{Shared, shared};
 use crate::Config;
@@ -32,6 +32,7 @@ impl Folder {
         let (named, may_share_the_disk) = (&config.file.witness.folder, config.is_witness_local());
         let path = match named {
             Some(folder) => folder.clone(),
+            None if config.file.witness.bucket.is_some() => return Ok(None),
             None if may_share_the_disk => config.beside("witness"),
             None if config.file.archive.bucket.is_some() => return Ok(None),
             None => {
@@ -65,15 +66,6 @@ impl Folder {
             }
         };
         Ok(Some(Misplaced(format!("the witness, {shown}, {fault}"))))
-    }
-}
-
-/// Makes sure that the witness in `folder`, or else in the bucket of `store`, may be written to.
-pub(super) fn prepare(folder: Option<&Folder>, store: &Store) -> io::Result<()> {
-    match folder {
-        Some(folder) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it))),
-        // Nothing is written to an archive before it names its owner.
-        None => store.claim_archive_as_witness(),
     }
 }
 

@@ -5,11 +5,11 @@ use std::io;
 use std::path::{self, Path, PathBuf};
 use std::sync::Arc;
 
-use tidelog_store::{Archive, ArchiveKey, BucketArchive, Owner, Site, Witness};
+use tidelog_store::{Archive, ArchiveKey, BucketArchive, Owner, Site, Store, Witness};
 
 use super::place::Folder;
 use super::succession::Surroundings;
-use crate::Config;
+use crate::{Config, Error};
 
 /// What stands between a bucket's address and its server in a [`Site`].
 const AT: &str = " at ";
@@ -18,6 +18,8 @@ pub(super) struct Sites {
     owner: Owner,
     key: ArchiveKey,
     bucket: Option<Arc<dyn Archive>>,
+    /// That of `witness.bucket`, which takes the place of the archive's.
+    own_bucket: Option<Arc<dyn Archive>>,
     bucket_options: BTreeMap<String, String>,
     /// See [`Surroundings`].
     pub is_rehearsal: bool,
@@ -29,20 +31,41 @@ pub(super) fn first_witness(cluster_file: &Path) -> io::Result<PathBuf> {
     path::absolute(cluster_file.with_file_name("first-witness"))
 }
 
+/// The bucket at `url`, on the server of the archive's.
+pub(super) fn open_bucket(
+    config: &Config,
+    url: Option<&str>,
+) -> Result<Option<Arc<dyn Archive>>, Error> {
+    let options = config.file.archive.options.iter().map(|(key, value)| (&**key, &**value));
+    let bucket = url.map(|url| BucketArchive::new(url, options)).transpose()?;
+    Ok(bucket.map(|it| Arc::new(it) as Arc<dyn Archive>))
+}
+
 fn folder_site(folder: PathBuf) -> Site {
     Site::Folder(folder.to_string_lossy().into_owned())
 }
 
 impl Sites {
-    pub fn new(config: &Config, bucket: Option<Arc<dyn Archive>>) -> Self {
+    pub fn new(config: &Config, bucket: Option<Arc<dyn Archive>>) -> Result<Self, Error> {
         let first_witness = first_witness(&config.file.cluster).and_then(|it| it.canonicalize());
-        Self {
+        Ok(Self {
+            own_bucket: open_bucket(config, config.file.witness.bucket.as_deref())?,
             owner: config.store_settings().owner(),
             key: config.archive_key(),
             bucket: bucket.filter(|_| config.file.archive.bucket.is_some()),
             bucket_options: config.file.archive.options.clone(),
             is_rehearsal: config.is_witness_local(),
             first_witness: first_witness.ok().filter(|_| config.is_on_loopback).map(folder_site),
+        })
+    }
+
+    /// Makes sure that the witness in `folder`, or else in the bucket, may be written to.
+    pub fn prepare(&self, folder: Option<&Folder>, store: &Store) -> io::Result<()> {
+        match (folder, &self.own_bucket) {
+            (Some(folder), _) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it))),
+            (None, Some(bucket)) => bucket.require_conditions(),
+            // Nothing is written to an archive before it names its owner.
+            (None, None) => store.claim_archive_as_witness(),
         }
     }
 
@@ -58,7 +81,8 @@ impl Sites {
     }
 
     pub fn in_bucket(&self) -> Option<Witness> {
-        Some(Witness::in_archive(self.bucket.clone()?, self.owner, self.key))
+        let bucket = self.own_bucket.clone().or(self.bucket.clone())?;
+        Some(Witness::in_archive(bucket, self.owner, self.key))
     }
 
     /// The witness in `folder`, or else in the bucket.

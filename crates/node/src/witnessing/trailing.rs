@@ -17,6 +17,8 @@ use crate::status::StatusBoard;
 
 /// How often a new stamp is written, and a failed call repeated.
 pub(super) const INTERVAL: Duration = Duration::from_secs(1);
+/// Some buckets take only one write a second to an object, so a note keeps a little below that.
+const SLACK: Duration = Duration::from_millis(100);
 /// How soon the first stamp after a start or a quiet time is noticed.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -47,7 +49,8 @@ impl Note {
             let (began, stamp, mut pause) = (Instant::now(), *newest.borrow(), LOOK_EVERY);
             if let Some(stamp) = stamp.filter(|it| written != Some(*it)) {
                 written = self.attempt(&board, "write", |it| it.write(stamp)).map(|()| stamp);
-                pause = INTERVAL.saturating_sub(began.elapsed());
+                let slack = if matches!(self, Self::Bucket(..)) { SLACK } else { Duration::ZERO };
+                pause = (INTERVAL + slack).saturating_sub(began.elapsed());
             }
             if is_last {
                 return;

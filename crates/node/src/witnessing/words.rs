@@ -5,11 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::NodeId;
-use tidelog_store::{Archive, ArchiveKey, BucketArchive, Commit, Owner, Store, Witness, durable};
+use tidelog_store::{Archive, ArchiveKey, Commit, Owner, Store, Witness, durable};
 
 use super::gate::Gate;
-use super::place::{self, Folder};
-use super::sites::{Sites, first_witness};
+use super::place::Folder;
+use super::sites::{Sites, first_witness, open_bucket};
 use super::succession::{Appointment, Surroundings};
 use crate::found::{Dealt, cannot_write};
 use crate::{Config, Error};
@@ -21,19 +21,14 @@ pub fn check_witness(config: &Config) -> Result<(), Error> {
         let fault = folder.fault().map_err(unusable)?;
         return fault.map_or(Ok(()), |it| Err(it.refusal(config).into()));
     }
-    let trial = bucket(config)?.map_or(Ok(()), |it| it.require_conditions());
+    let url = config.file.witness.bucket.as_deref().or(config.file.archive.bucket.as_deref());
+    let trial = open_bucket(config, url)?.map_or(Ok(()), |it| it.require_conditions());
     trial.map_err(|cause| match cause.kind() {
         io::ErrorKind::Unsupported => {
             config.refuse(cause, "mend that before this release runs it").into()
         }
         _ => unusable(cause),
     })
-}
-
-fn bucket(config: &Config) -> Result<Option<Arc<dyn Archive>>, Error> {
-    let options = config.file.archive.options.iter().map(|(key, value)| (&**key, &**value));
-    let bucket = config.file.archive.bucket.as_ref().map(|url| BucketArchive::new(url, options));
-    Ok(bucket.transpose()?.map(|it| Arc::new(it) as Arc<dyn Archive>))
 }
 
 /// `tidelog witness`: see [`Gate::appoint`]. It writes only to the witness, so the validator may be running.
@@ -43,7 +38,8 @@ pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> 
     if folder.is_some() {
         check_witness(config)?;
     }
-    let sites = Arc::new(Sites::new(config, bucket(config)?));
+    let bucket = open_bucket(config, config.file.archive.bucket.as_deref())?;
+    let sites = Arc::new(Sites::new(config, bucket)?);
     let word = match word {
         Appointment::First if Store::has_had_a_witness(config.data()) => {
             let problem = "its data folder has had a witness, so this is not its first";
@@ -81,8 +77,8 @@ pub fn take_word(
     commit: &mut Commit,
 ) -> Result<(), Error> {
     let folder = Folder::of(config)?;
-    place::prepare(folder.as_ref(), store).map_err(unusable)?;
-    let sites = Arc::new(Sites::new(config, Some(archive)));
+    let sites = Arc::new(Sites::new(config, Some(archive))?);
+    sites.prepare(folder.as_ref(), store).map_err(unusable)?;
     let mut gate = Gate::new(sites.present(folder.as_ref()), sites.surroundings());
     // The word is about the disk alone, and does not say that a witness is gone.
     if !sites.is_rehearsal {

@@ -176,7 +176,7 @@ impl History {
             self.last_counter += 1;
             let (counter, mut commit) = (self.last_counter, Commit::default());
             commit.put_record("counter", counter.to_string());
-            gate.stage(&mut commit);
+            commit.witnessed = gate.witnessed();
             store.commit(&commit).unwrap();
             self.disk.counters.insert(counter);
             self.backups.push(self.disk.snapshot());

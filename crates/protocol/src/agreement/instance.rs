@@ -289,8 +289,13 @@ impl Instance {
             }
             (LockCertificate(it), _) if voting => voter.on_lock_certificate(cx, it),
             (ViewMessage::WantCut(asked), Some(own)) => own.on_want_cut(cx, lanes, from, &asked),
-            (ViewMessage::LockVote(vote), Some(own)) => own.on_lock_vote(cx, from, vote),
-            (ViewMessage::CommitVote(vote), Some(own)) => own.on_commit_vote(cx, from, vote),
+            // A vote for another cut may be honest, and answer a proposal that it has forgotten.
+            (ViewMessage::LockVote(cut, vote), Some(own)) if cut == own.proposal.ballot.cut => {
+                own.on_lock_vote(cx, from, vote)
+            }
+            (ViewMessage::CommitVote(cut, vote), Some(own)) if cut == own.proposal.ballot.cut => {
+                own.on_commit_vote(cx, from, vote)
+            }
             (CommitCertificate(commit), _) => election.on_commit_certificate(cx, commit),
             (ViewMessage::CoinShare(share), _) => election.on_share(from, share),
             (ViewMessage::ViewChange(it), _) => match election.on_view_change(cx, it.coin) {

@@ -102,7 +102,7 @@ impl Voter {
         let Some((cut, vote)) = self.lock_votes.get_mut(&ballot.proposer) else { return false };
         if *cut == ballot.cut {
             let vote = *vote.get_or_insert_with(|| cx.signer.vote(&Statement::Lock(*ballot)));
-            reply(cx, ballot, ViewMessage::LockVote(vote));
+            reply(cx, ballot, ViewMessage::LockVote(ballot.cut, vote));
         }
         true
     }
@@ -316,7 +316,7 @@ impl Voter {
             self.commit_votes.get_mut(&ballot.proposer).filter(|it| it.0.ballot == ballot)
         {
             let vote = *vote.get_or_insert_with(|| cx.signer.vote(&Statement::Commit(ballot)));
-            reply(cx, &ballot, ViewMessage::CommitVote(vote));
+            reply(cx, &ballot, ViewMessage::CommitVote(ballot.cut, vote));
         }
     }
 }

@@ -5,7 +5,7 @@
 //! passes it without that, it is void, and its bytes are sealed again.
 //!
 //! Of a payer's signed batch it keeps only the header (rule X6). The bytes are its gateway's to send again,
-//! so such a batch is dropped if it is void, and a restart ends its generation unless it is ordered by then.
+//! so such a batch is dropped if it is void, and a restart ends its generation (rule K7).
 //! A handover voids a batch of every stream, so after one it seals them again from memory (rule H6).
 //!
 //! Nor is a leaver's piece ever sealed or dispersed a second time. If its lease expires, so does the generation (rule H14).
@@ -45,6 +45,8 @@ pub(crate) struct Owner {
     tip: Option<Tip>,
     /// The highest batch that the disperser has been given since the start.
     launched: BatchId,
+    /// The generation that a restart will not extend, since its disk may lack the last headers.
+    closed_to_restarts: Option<Generation>,
 }
 
 struct Sealed {
@@ -171,6 +173,7 @@ impl Owner {
             generation,
             tip: tip.filter(|tip| whole && tip.generation == generation && tip.height.0 > 0),
             launched: BatchId { generation, ..BatchId::default() },
+            closed_to_restarts: None,
         };
         owner.note_passed(cx, head);
         owner.charter = owner.live().filter_map(|it| it.signed.header.charter()).last();
@@ -184,6 +187,7 @@ impl Owner {
     /// fall, if a thief has driven it up.
     pub fn enter(&mut self, cx: &mut Context, first: &FullBlock) {
         (self.generation, self.launched, self.charter) = Default::default();
+        self.closed_to_restarts = None;
         self.disperser = Disperser::new(first.fences.clone());
         self.leave_generation(cx, Generation::start_of(cx.epoch()));
         self.note_passed(cx, first);
@@ -718,6 +722,13 @@ impl Owner {
             Origin::HandedOn(_) => Record::Generation(self.generation.next()),
             Origin::Own { .. } | Origin::Carried(_) => Record::OwnBatch(signed, searched),
         });
+        // The offers of a payer's batch wait for no record of its header (rule K7).
+        let generation = Some(header.generation);
+        if header.payer().is_some() && self.closed_to_restarts != generation {
+            self.closed_to_restarts = generation;
+            cx.promise(&Record::Generation(self.generation.next()));
+            cx.coverage.raise_basis();
+        }
         self.disperser.launch(cx, signed, bytes, Some(encoding));
         self.unordered.insert(header.id(), Sealed { signed, origin, searched, passed: None });
         self.tip = Some(header.tip());

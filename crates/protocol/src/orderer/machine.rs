@@ -456,6 +456,10 @@ impl Ordering for Orderer {
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
+            Input::Covered(stamp, took) => {
+                cx.coverage.on_covered(stamp);
+                self.policy.on_witness_write(took);
+            }
             Input::Busy(time) => self.policy.on_busy(&mut cx.env, time),
             Input::Bandwidth { uplink, downlink, downlinks } => {
                 self.policy.on_bandwidth(&cx.env, [uplink, downlink], &downlinks)
@@ -505,7 +509,9 @@ impl Ordering for Orderer {
             }
         }
         self.ledger.rewrite_lost_blocks(&mut self.cx);
-        let stamp = self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
+        // A vote to itself may be the one that completes a certificate.
+        let is_pressing = self.agreement.lacks_a_tip() || self.cx.coverage.has_new_votes();
+        self.recovery.close_step(&mut self.cx, self.ledger.head().block.number);
         if !self.has_seat() {
             self.cx.retain_messages(Message::spans_epochs);
         }
@@ -513,10 +519,9 @@ impl Ordering for Orderer {
         if self.epochs.as_ref().is_some_and(Epochs::has_ended) {
             self.cx.env.wake_at(now);
         }
-        let vote_delay =
-            if self.agreement.lacks_a_tip() { Duration::ZERO } else { self.policy.vote_delay() };
+        let vote_delay = if is_pressing { Duration::ZERO } else { self.policy.vote_delay() };
         let shown_uplink = self.policy.shown_uplink(&self.cx.env);
-        Step { stamp, entered, vote_delay, shown_uplink, ..self.cx.take_step() }
+        Step { entered, vote_delay, shown_uplink, ..self.cx.take_step() }
     }
 
     fn deadline(&self) -> Duration {

@@ -8,7 +8,7 @@ use crate::context::Context;
 use crate::dispersal::{Claims, Lanes};
 use crate::ledger::Ledger;
 use crate::policy::{OpenView, Policy};
-use crate::wire::LinkMessage;
+use crate::wire::{DispersalMessage, LinkMessage};
 
 pub(super) struct Views<'a> {
     pub cx: &'a mut Context,
@@ -66,7 +66,7 @@ impl Views<'_> {
             let late = policy.lanes_to_forward(&mut cx.env, leader);
             if !late.is_empty() {
                 for certificate in lanes.certificates(cx, &late) {
-                    cx.forward([leader].into_iter().collect(), certificate);
+                    cx.send(leader, DispersalMessage::Certified(certificate));
                 }
             }
         }

@@ -124,6 +124,10 @@ impl Policy {
 
 /// Measuring the links.
 impl Policy {
+    pub fn on_witness_write(&mut self, took: Duration) {
+        self.view_timer.on_witness_write(took);
+    }
+
     /// The mesh's estimates of the own link and the peers' `downlinks`, in bytes a second.
     pub fn on_bandwidth(
         &mut self,

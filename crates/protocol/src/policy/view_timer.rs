@@ -28,6 +28,8 @@ pub(super) struct ViewTimer {
     asynchronous: Option<((BlockNumber, View), Duration)>,
     /// The longest that such a view has lately taken, and until when that counts.
     slowest: (Duration, Duration),
+    /// What a write to its witness usually takes. Those of its peers are taken to be alike.
+    witness_write: Duration,
 }
 
 /// A block costs each voter as much as several batches, and pings do not show what it costs the leader.
@@ -45,6 +47,7 @@ impl ViewTimer {
             counted: Default::default(),
             asynchronous: None,
             slowest: Default::default(),
+            witness_write: Duration::ZERO,
         }
     }
 
@@ -70,8 +73,13 @@ impl ViewTimer {
             links.quorum_round_trip().max(links.usual_quorum_round_trip()).max(links.lag());
         let slack =
             SLACK + self.configured_interval.unwrap_or(SLACK_EACH * env.thresholds.n as u32);
-        let usual = (slack + 3 * round_trip) * stretch(env);
+        // A vote waits for the witness's write that is under way, and then for its own.
+        let usual = (slack + 3 * (round_trip + 2 * self.witness_write)) * stretch(env);
         self.configured_timeout.unwrap_or(usual.max(self.slowest_view(env)))
+    }
+
+    pub fn on_witness_write(&mut self, took: Duration) {
+        self.witness_write = (self.witness_write * 7 + took.min(SLOWEST_WITNESS)) / 8;
     }
 
     fn slowest_view(&self, env: &Env) -> Duration {

@@ -9,13 +9,14 @@
 //! A newer stamp would overwrite that evidence, so a peer gets no stamp, vote or ack from an
 //! incarnation until it has shown the stamp that it keeps.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_core::{BlockNumber, Signer, ValidatorId, ValidatorSet};
 
 use crate::context::Context;
+use crate::coverage::Wait;
 use crate::wire::{Incarnation, Key, Record, RecoveryMessage, Stamp, WitnessStamp};
 
 /// Peers' stamps are written along with other records, or else after this long.
@@ -38,6 +39,8 @@ pub(super) struct Counter {
     unsaved: bool,
     /// The peers that have shown their stamp in this incarnation.
     pub heard: ValidatorSet,
+    /// The highest counter that each peer has been sent, or will be once that is covered.
+    sent: BTreeMap<ValidatorId, u64>,
 }
 
 impl Counter {
@@ -48,7 +51,8 @@ impl Counter {
         let last = past.last().map_or(0, |it| it.last);
         let current = Incarnation { name: cx.env.rng.random(), first: last, last };
         let heard = [cx.me()].into_iter().collect();
-        let mut counter = Self { past: past.into(), current, unsaved: true, heard };
+        let sent = BTreeMap::new();
+        let mut counter = Self { past: past.into(), current, unsaved: true, heard, sent };
         counter.forget_all_but(cx, PAST_INCARNATIONS);
         counter
     }
@@ -103,18 +107,37 @@ impl Counter {
     }
 
     /// Closes a step. If it holds a new promise, the counter rises with it, and whoever hears of
-    /// the promise gets the stamp first. Returns the stamp if it is new.
-    pub fn stamp(&mut self, cx: &mut Context, head: BlockNumber) -> Option<WitnessStamp> {
+    /// the promise gets the stamp first.
+    pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) {
         let (promised, unsaved) = (cx.take_promised(), std::mem::take(&mut self.unsaved));
         if promised || unsaved {
             self.current.last += 1;
             cx.store(&Record::Incarnation(self.current));
         }
+        // A process that cannot write to its witness may be one of two, and must never begin.
+        if unsaved {
+            cx.coverage.raise_basis();
+        }
         let Incarnation { name: incarnation, last: counter, .. } = self.current;
-        cx.preface_promises(&self.heard, |signer| {
-            RecoveryMessage::Stamp(make_stamp(signer, incarnation, counter, head)).into()
-        });
-        (promised || unsaved).then_some(WitnessStamp { incarnation, counter, block: head })
+        let stamp = WitnessStamp { incarnation, counter, block: head };
+        cx.close_step((promised || unsaved).then_some(stamp));
+        let [acked, promised] = cx.restrict_promises(&self.heard);
+        // An ack runs ahead of its step's stamp, which would expose a disk that the witness passes.
+        if let Some(basis) = cx.coverage.basis() {
+            self.preface(cx, Wait::Disk, &acked, basis);
+        }
+        self.preface(cx, Wait::Witness, &promised, stamp);
+    }
+
+    /// Sends `stamp` to those of `peers` to which no later one is on its way.
+    fn preface(&mut self, cx: &mut Context, wait: Wait, peers: &ValidatorSet, stamp: WitnessStamp) {
+        let is_newest = |peer: &_| self.sent.get(peer).is_none_or(|it| *it <= stamp.counter);
+        let to: ValidatorSet = peers.iter().filter(is_newest).collect();
+        if !to.is_empty() {
+            self.sent.extend(to.iter().map(|peer| (peer, stamp.counter)));
+            let stamp = make_stamp(&*cx.signer, stamp.incarnation, stamp.counter, stamp.block);
+            cx.preface(wait, to, RecoveryMessage::Stamp(stamp).into());
+        }
     }
 }
 

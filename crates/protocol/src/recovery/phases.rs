@@ -284,6 +284,8 @@ impl Recovery {
         tracing::warn!("this validator is recovering from its peers: {why}");
         self.lost_head = None;
         cx.store(&Record::Horizon(None));
+        // No stamp will cover the votes of this step.
+        cx.retain_messages(|it| !it.is_vote());
         self.inquire(cx, None);
     }
 
@@ -542,13 +544,13 @@ impl Recovery {
         }
     }
 
-    /// Adds to a step the stamps that it must carry and store (rule K2). Returns a new stamp for the
-    /// witness. It has no horizon before the one that this replaces has been judged.
-    pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) -> Option<WitnessStamp> {
+    /// Closes a step, with the stamps that it must carry and store (rule K2). It has no horizon,
+    /// and so makes no stamp, before the one at the witness has been judged.
+    pub fn close_step(&mut self, cx: &mut Context, head: BlockNumber) {
         self.peer_stamps.save(cx);
+        let Some(horizon) = self.horizon() else { return cx.close_step(None) };
         // This stamp replaces those from before a loss, when its head may have been higher than
         // now, though never within W of the horizon.
-        let head = head.max(self.horizon()?.minus(cx.env.window()));
-        self.counter.stamp(cx, head)
+        self.counter.close_step(cx, head.max(horizon.minus(cx.env.window())))
     }
 }

@@ -33,12 +33,12 @@ pub enum ViewMessage {
     WantCut(ValidatorSet),
     /// From a proposer: my cut in full, with the certificates that you asked for.
     Cut(Cut, Vec<AvailabilityCertificate>),
-    /// To a proposer: a lock vote on its ballot.
-    LockVote(Vote),
+    /// To a proposer: a lock vote on its ballot with this cut, which it may have forgotten (rule K7).
+    LockVote(Digest, Vote),
     /// From a proposer: q lock votes.
     LockCertificate(QuorumCertificate),
-    /// To a proposer: a commit vote on its ballot.
-    CommitVote(Vote),
+    /// To a proposer: a commit vote on its ballot with this cut.
+    CommitVote(Digest, Vote),
     /// From a proposer: q commit votes.
     CommitCertificate(QuorumCertificate),
     /// From anybody: my share of the view's coin.
@@ -150,8 +150,8 @@ impl Fits for AgreementMessage {
                 it.fits(thresholds)
             }
             ViewMessage::ViewChange(view_change) => view_change.lock.fits(thresholds),
-            ViewMessage::LockVote(_)
-            | ViewMessage::CommitVote(_)
+            ViewMessage::LockVote(..)
+            | ViewMessage::CommitVote(..)
             | ViewMessage::VoteCopy(..)
             | ViewMessage::CoinShare(_) => true,
         }

@@ -154,6 +154,20 @@ impl Message {
         matches!(self, Self::Ledger(LedgerMessage::WantAck(_) | LedgerMessage::Ack(..)))
     }
 
+    /// Whether it is one validator's part of a certificate, a coin or a handover proof.
+    pub(crate) fn is_vote(&self) -> bool {
+        use ViewMessage::{CoinShare, CommitVote, LockVote, ViewChange, VoteCopy};
+        match self {
+            Self::Agreement(it) => matches!(
+                it.body,
+                LockVote(..) | CommitVote(..) | VoteCopy(..) | CoinShare(_) | ViewChange(_)
+            ),
+            Self::Dispersal(it) => matches!(it, DispersalMessage::Vote(..)),
+            Self::Handover(it) => matches!(it, HandoverMessage::Signature(_)),
+            Self::Ledger(_) | Self::Recovery(_) | Self::Link(_) => false,
+        }
+    }
+
     /// Whether others may rely on the sender to remember having sent it.
     pub(crate) fn is_promise(&self) -> bool {
         matches!(

@@ -103,7 +103,9 @@ impl Cluster {
     /// The liars answer pings and requests for stamps, and nothing else.
     fn tell_liar(&mut self, from: ValidatorId, liar: ValidatorId, message: Message) {
         let answer: Message = match message {
-            Message::Agreement(AgreementMessage { body: ViewMessage::LockVote(vote), .. }) => {
+            Message::Agreement(AgreementMessage {
+                body: ViewMessage::LockVote(_, vote), ..
+            }) => {
                 return self.lock_votes.push((from, vote));
             }
             Message::Recovery(RecoveryMessage::WantStamp(nonce)) => {
@@ -128,7 +130,10 @@ impl Cluster {
             for (setup, disk, orderer) in self.nodes.iter_mut().flatten() {
                 let step = orderer.poll(self.now);
                 disk.write(&step.writes);
-                for out in step.now.iter().chain(&step.after_sync) {
+                step.stamp
+                    .into_iter()
+                    .for_each(|it| orderer.handle(self.now, Input::Covered(it, Duration::ZERO)));
+                for out in step.messages() {
                     let each = out.to.iter().map(|to| (setup.signer.id(), to, out.message.clone()));
                     self.under_way.extend(each);
                 }

@@ -7,7 +7,7 @@ use tidelog_core::{
     NumberedKey, Payer, PayerKey, PayerSigner, Payers, Placement, Rules, SignedBatch, SlotKind,
     Statement, Timestamp,
 };
-use tidelog_protocol::wire::{DispersalMessage, LinkMessage};
+use tidelog_protocol::wire::{DispersalMessage, LinkMessage, Message};
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId, Ticket, Write};
 
 use crate::harness::*;
@@ -178,9 +178,28 @@ fn a_restart_ends_the_generation_of_an_unordered_signed_batch_and_never_seals_it
     let (mut solo, header, _) = carrying(&[b"pay"]);
     let own = solo.submit(1, &[b"plain"]).offered().pop().unwrap();
     let offered = solo.restart().offered();
-    assert!(offered.contains(&opening(0, 2)) && !offered.contains(&header), "{offered:?}");
-    let again = solo.order(&[opening(0, 2)]).offered();
+    assert!(offered.contains(&opening(0, 3)) && !offered.contains(&header), "{offered:?}");
+    let again = solo.order(&[opening(0, 3)]).offered();
     assert_eq!(Vec::from_iter(again.iter().map(|it| (it.root, it.payer()))), [(own.root, None)]);
+}
+
+#[test]
+fn a_disk_that_lacks_the_last_signed_batch_never_signs_its_height_again() {
+    let (mut solo, first, _) = carrying(&[b"pay"]);
+    solo.order(&[opening(0, 1), first]);
+    let covered = solo.disk.contents().clone();
+    solo.witness_hangs = true;
+    hand(&mut solo, STREAM, &signed(1, &[b"pay more"]));
+    let answers = solo.wait(3 * MOMENT);
+    let at_once = answers.0.now.iter().map(|it| &it.message);
+    let forgotten =
+        find!(at_once, Message::Dispersal(DispersalMessage::Offer(it)) => it.signed.header);
+
+    (*solo.disk.contents(), solo.witness_hangs) = (covered, false);
+    solo.restart();
+    let offered = solo.submit(1, &[b"plain"]).offered();
+    let is_later = |it: &Header| it.generation > forgotten.unwrap().generation;
+    assert!(!offered.is_empty() && offered.iter().all(is_later), "{offered:?}");
 }
 
 #[test]

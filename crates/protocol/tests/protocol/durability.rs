@@ -7,7 +7,7 @@ use tidelog_protocol::wire::{
     AgreementMessage, DispersalMessage, LedgerMessage, Message, Proposal, RecoveryMessage,
     ViewMessage,
 };
-use tidelog_protocol::{VotingState, Write};
+use tidelog_protocol::{Outgoing, VotingState, Write};
 
 use crate::harness::*;
 use crate::{any, find};
@@ -17,12 +17,9 @@ fn in_first_view(body: ViewMessage) -> Message {
 }
 
 /// For each kind of promise, a message from validator 1 that gets one.
-fn requests() -> [Message; 6] {
+fn requests() -> [Message; 5] {
     let proposal =
         Proposal { cut: cut(1).digest(), compact: Some(cut(1).compact()), new_view: None };
-    let mut decided = decision(1, &cut(1));
-    decided.proof.certificate = commit_certificate(ballot(0, winner(0), &cut(1)));
-    decided.proof.coin = Some(coin(0));
     [
         DispersalMessage::Offer(Box::new(offer_after(&opening(1, 1).tip(), b"pay alice 10")))
             .into(),
@@ -30,16 +27,11 @@ fn requests() -> [Message; 6] {
         in_first_view(ViewMessage::Propose(Box::new(proposal))),
         in_first_view(ViewMessage::LockCertificate(lock_certificate(ballot(0, 1, &cut(1))))),
         in_first_view(ViewMessage::ViewChange(Box::new(view_change(1, 0, None)))),
-        LedgerMessage::Decided(Box::new(decided), Vec::new()).into(),
     ]
 }
 
 fn is_promise(message: &Message) -> bool {
-    use Message::{Agreement, Dispersal, Ledger};
-    matches!(
-        message,
-        Dispersal(DispersalMessage::Vote(..)) | Agreement(_) | Ledger(LedgerMessage::Newest(..))
-    )
+    matches!(message, Message::Dispersal(DispersalMessage::Vote(..)) | Message::Agreement(_))
 }
 
 #[test]
@@ -50,11 +42,13 @@ fn a_promise_waits_for_the_records_of_its_own_step_and_follows_a_higher_stamp() 
         solo.send(1, request.clone());
         let step = solo.wait(Duration::ZERO).0;
 
-        assert!(!step.now.iter().any(|it| is_promise(&it.message)), "{request:?}");
-        let promises = Vec::from_iter(step.after_sync.iter().filter(|it| is_promise(&it.message)));
+        let mut sooner = step.now.iter().chain(&step.after_sync);
+        assert!(!sooner.any(|it| is_promise(&it.message)), "{request:?}");
+        let promises =
+            Vec::from_iter(step.after_witness.iter().filter(|it| is_promise(&it.message)));
         let records = step.writes.iter().filter(|it| matches!(it, Write::Record { .. }));
         assert!(!promises.is_empty() && records.count() >= 2, "the counter, and {request:?}");
-        let first = &step.after_sync[0];
+        let first = &step.after_witness[0];
         assert!(
             any!([&first.message], Message::Recovery(RecoveryMessage::Stamp(it)) if it.counter > before.unwrap())
         );
@@ -84,14 +78,32 @@ fn a_disk_from_before_any_promise_is_found_to_be_old() {
 }
 
 #[test]
+fn an_ack_waits_for_its_block_to_be_durable_and_follows_a_stamp_that_the_witness_has() {
+    let mut solo = Solo::with(with_leaders());
+    let covered = find!(solo.restart().recovery(), RecoveryMessage::Stamp(it) => it.counter);
+    solo.witness_hangs = true;
+    let step = solo.order(&[opening(1, 1)]).0;
+    let is_ack = |it: &Outgoing| matches!(it.message, Message::Ledger(LedgerMessage::Newest(..)));
+    assert!(any!(&step.writes, Write::Block(_)) && !step.now.iter().any(is_ack));
+    let (stamp, ack) = (&step.after_sync[0], step.after_sync.iter().find(|it| is_ack(it)).unwrap());
+    let counter =
+        find!([&stamp.message], Message::Recovery(RecoveryMessage::Stamp(it)) => it.counter);
+    assert_eq!(counter, Some(covered.unwrap()));
+    assert!(ack.to.iter().all(|id| stamp.to.contains(id)));
+}
+
+#[test]
 fn an_offer_waits_for_the_batch_to_be_durable() {
     let step = Solo::new().submit(1, &[b"pay alice 10"]).0;
     assert!(any!(&step.writes, Write::OwnBatch(..)));
     assert!(any!(
-        step.after_sync.iter().map(|it| &it.message),
+        step.after_witness.iter().map(|it| &it.message),
         Message::Dispersal(DispersalMessage::Offer(_))
     ));
-    assert!(!any!(step.now.iter().map(|it| &it.message), Message::Dispersal(_)));
+    assert!(!any!(
+        step.now.iter().chain(&step.after_sync).map(|it| &it.message),
+        Message::Dispersal(_)
+    ));
 }
 
 #[test]

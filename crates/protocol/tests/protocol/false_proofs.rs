@@ -66,7 +66,7 @@ fn of_lock_certificates_that_come_together_only_the_true_ones_get_commit_votes()
             _ => lock_certificate(ballot),
         })
     });
-    let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::CommitVote(_)));
+    let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::CommitVote(..)));
     assert_eq!((votes.count(), solo.ignored()), (2, vec![2]));
 }
 

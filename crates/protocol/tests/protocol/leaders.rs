@@ -238,20 +238,20 @@ fn a_certificate_is_forwarded_once_the_proposal_that_seemed_to_have_it_has_faile
     assert_eq!(forwarded(&solo.order(&[])), [2]);
 }
 
-/// Its own vote is in that certificate, and may have been the last. On a slow disk that is not yet durable (rule K1).
+/// Its own vote may be the last. On a slow disk that is not yet durable (rules K1 and K7).
 #[test]
-fn an_own_certificate_is_forwarded_only_after_the_sync() {
+fn a_certificate_with_an_own_vote_is_neither_announced_nor_forwarded_before_that_is_covered() {
     let (mut solo, as_of) = (follower(), BlockNumber(0));
+    solo.witness_hangs = true;
     let tip = solo.submit(1, &[b"pay alice 10"]).offered()[0].tip();
     for from in [2, 3] {
         let vote = signer(from).vote(&Statement::Batch { tip, as_of });
         solo.send(from, DispersalMessage::Vote(tip.id(), as_of, vote));
     }
+    assert!(!any!(solo.wait(TIMEOUT / 2).dispersal(), DispersalMessage::Certified(_)));
+    solo.witness_hangs = false;
     solo.wait(Duration::ZERO);
-    let mut answers = solo.wait(TIMEOUT / 2);
-    assert_eq!(forwarded(&answers), [0]);
-    answers.0.after_sync.clear();
-    assert_eq!(forwarded(&answers), []);
+    assert_eq!(forwarded(&solo.wait(TIMEOUT / 2)), [0]);
 }
 
 /// Liars can give their votes only to a relay of theirs, which then has the decision first. If the leader kept that

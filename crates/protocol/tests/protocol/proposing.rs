@@ -1,6 +1,8 @@
 //! One view from its proposal to its decision (rules A2 to A6, A10 and A11).
 
-use tidelog_core::{Ballot, BlockNumber, Statement, ValidatorId, View};
+use std::time::Duration;
+
+use tidelog_core::{Ballot, BlockNumber, Digest, Statement, ValidatorId, View};
 use tidelog_protocol::Input;
 use tidelog_protocol::wire::{
     AvailabilityCertificate, Cut, LedgerMessage, Message, QuorumCertificate, ViewMessage,
@@ -15,13 +17,18 @@ fn proposer(mut solo: Solo) -> (Solo, Ballot) {
     (solo, Ballot { cut: proposed, ..ballot(0, 0, &cut(0)) })
 }
 
+fn cut_of(statement: Statement) -> Digest {
+    let (Statement::Lock(ballot) | Statement::Commit(ballot)) = statement else { unreachable!() };
+    ballot.cut
+}
+
 fn lock_vote(solo: &mut Solo, from: u16, on: Statement) -> Option<QuorumCertificate> {
-    let answers = solo.say(from, 0, ViewMessage::LockVote(signer(from).vote(&on)));
+    let answers = solo.say(from, 0, ViewMessage::LockVote(cut_of(on), signer(from).vote(&on)));
     find!(answers.said(), ViewMessage::LockCertificate(it) => it.clone())
 }
 
 fn commit_vote(solo: &mut Solo, from: u16, on: Statement) -> Option<QuorumCertificate> {
-    let answers = solo.say(from, 0, ViewMessage::CommitVote(signer(from).vote(&on)));
+    let answers = solo.say(from, 0, ViewMessage::CommitVote(cut_of(on), signer(from).vote(&on)));
     find!(answers.said(), ViewMessage::CommitCertificate(it) => it.clone())
 }
 
@@ -46,6 +53,49 @@ fn a_leader_decides_with_q_lock_votes_and_q_commit_votes_its_own_included() {
     assert_eq!(solo.summary().block, BlockNumber(0));
     assert_eq!(commit_vote(&mut solo, 2, commit), of(commit));
     assert_eq!(solo.summary().block, FIRST);
+}
+
+#[test]
+fn a_leaders_own_vote_enters_no_certificate_before_its_witness_has_it() {
+    let mut solo = Solo::with(with_leaders());
+    solo.witness_hangs = true;
+    let (mut solo, ballot) = proposer(solo);
+    let (lock, commit) = (Statement::Lock(ballot), Statement::Commit(ballot));
+    assert_eq!([1, 2].map(|id| lock_vote(&mut solo, id, lock)), [None, None]);
+    assert_eq!(lock_vote(&mut solo, 3, lock).unwrap().votes, votes(&[1, 2, 3], lock));
+    assert_eq!([1, 2].map(|id| commit_vote(&mut solo, id, commit)), [None, None]);
+    assert_eq!(solo.summary().block, BlockNumber(0));
+
+    solo.witness_hangs = false;
+    assert!(any!(solo.wait(MOMENT).said(), ViewMessage::CommitCertificate(_)));
+    assert_eq!(solo.summary().block, FIRST);
+}
+
+#[test]
+fn only_the_first_leader_proposes_ahead_of_its_witness_and_for_a_second_at_most() {
+    let proposes_at_once = |rules, hung_for| {
+        let mut solo = Solo::with(rules);
+        solo.witness_hangs = true;
+        solo.offer(&opening(2, 1).tip(), b"a vote that the witness never gets");
+        solo.wait(hung_for);
+        let answers = solo.announce(1, certificate(opening(1, 1)));
+        assert!(answers.proposed().is_some());
+        any!(answers.0.now.iter().map(|it| &it.message), Message::Agreement(_))
+    };
+    assert!(proposes_at_once(with_leaders(), MOMENT));
+    assert!(!proposes_at_once(with_leaders(), Duration::from_secs(1)));
+    assert!(!proposes_at_once(asynchronous(), MOMENT));
+}
+
+#[test]
+fn votes_for_a_proposal_that_a_leader_has_forgotten_earn_no_blame() {
+    let (mut solo, ballot) = proposer(Solo::with(with_leaders()));
+    let forgotten = Ballot { cut: cut(2).digest(), ..ballot };
+    for id in OTHERS {
+        assert_eq!(lock_vote(&mut solo, id, Statement::Lock(forgotten)), None);
+        assert_eq!(commit_vote(&mut solo, id, Statement::Commit(forgotten)), None);
+    }
+    assert!(solo.ignored().is_empty());
 }
 
 #[test]
@@ -197,7 +247,7 @@ fn an_instance_opens_with_the_block_w_before_it_and_early_messages_wait() {
 
     let voted_in = |block| {
         let answers = solo.decide(block, &cut(2), &[]);
-        let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::LockVote(_)));
+        let votes = answers.agreement().filter(|it| matches!(it.body, ViewMessage::LockVote(..)));
         Vec::from_iter(votes.map(|it| it.instance.0))
     };
     assert_eq!([1, 2].map(voted_in), [[5], [6]]);

@@ -75,7 +75,7 @@ fn a_waiting_proposal_gets_its_vote_when_anybody_brings_the_certificate() {
     assert!(!vouches_for(&mut solo, header));
     solo.propose(3, 0, &cut, None);
     let answers = solo.say(3, 0, ViewMessage::Cut(cut, vec![certificate(header)]));
-    assert_eq!(answers.said().filter(|it| matches!(it, ViewMessage::LockVote(_))).count(), 2);
+    assert_eq!(answers.said().filter(|it| matches!(it, ViewMessage::LockVote(..))).count(), 2);
 }
 
 #[test]

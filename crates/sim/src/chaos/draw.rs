@@ -41,6 +41,7 @@ pub(super) fn shape(seed: u64, n: Option<usize>, rng: &mut ChaCha8Rng) -> Shape 
         one_of(rng, [4, 8, shape.rules.default_quota.batches_per_s]);
     shape.rules.default_quota.unordered_bytes = 4_000_000;
     shape.sync_time = Duration::from_millis(one_of(rng, [0, 2, 10, 40]));
+    shape.witness_time = Duration::from_millis([0, 0, 0, 0, 0, 50, 200][(seed % 7) as usize]);
     if rng.random_ratio(1, 3) && !real {
         shape = with_small_stores(shape, rng);
     }

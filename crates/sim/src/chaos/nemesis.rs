@@ -208,7 +208,18 @@ impl<'a> Nemesis<'a> {
             Fault::NewLies => *liars.choose(rng)?,
             _ => rng.random_range(0..hosts as u16),
         };
+        let witness_time = cluster.world.shape.witness_time;
         let remedy = match fault {
+            // Beside a slow witness, most crashes also lose the last writes that were durable.
+            Fault::Kill | Fault::PowerCut | Fault::Blackout
+                if !witness_time.is_zero() && rng.random_ratio(2, 3) =>
+            {
+                let is_all = matches!(fault, Fault::Blackout);
+                let struck = Vec::from_iter((0..hosts as u16).filter(|it| is_all || *it == host));
+                cluster.put_back_to_witness(&struck, witness_time * 99 / 100);
+                self.count("put-back-to-witness");
+                return Some(struck.into_iter().map(Remedy::Start).collect());
+            }
             Fault::Kill => {
                 cluster.kill(host);
                 Remedy::Start(host)

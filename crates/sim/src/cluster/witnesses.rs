@@ -1,6 +1,7 @@
 //! What can happen to a validator's [witness](crate::Shape::has_witnesses), and to a folder that is moved.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_node::Appointment;
 use tidelog_node::ordering::note_moved;
@@ -37,6 +38,27 @@ impl Cluster {
     /// Begins or ends an outage of a validator's witness.
     pub fn set_witness_reachable(&mut self, of: u16, is_reachable: bool) -> &mut Self {
         self.off_disk(of).is_reachable = is_reachable;
+        self
+    }
+
+    /// Sets how long each further write to a validator's witness takes.
+    pub fn slow_witness(&mut self, of: u16, time: Duration) -> &mut Self {
+        self.host_mut(of).witness_time = time;
+        self
+    }
+
+    /// Lets `time` pass, kills the `validators`, and puts their disks back to what they are now.
+    /// Their witnesses have no later stamp by then, so nothing can notice that (rule K7). It
+    /// counts as a crash, which excuses nothing and may strike any number at once.
+    pub fn put_back_to_witness(&mut self, validators: &[u16], time: Duration) -> &mut Self {
+        let disks = Vec::from_iter(validators.iter().map(|id| self.disk(*id).snapshot()));
+        self.run_for(time);
+        for (&id, disk) in validators.iter().zip(disks) {
+            let host = self.kill(id).host_mut(id);
+            assert!(time < host.witness_time, "the witness of {id} may have a later stamp");
+            disk.power_cut();
+            host.disk = Arc::new(disk);
+        }
         self
     }
 

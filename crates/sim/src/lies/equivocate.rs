@@ -77,13 +77,13 @@ impl Rival {
         let ballot = self.ballot;
         let (votes, vote, statement, shown): (_, _, _, fn(QuorumCertificate) -> ViewMessage) =
             match *body {
-                ViewMessage::LockVote(it) => (
+                ViewMessage::LockVote(_, it) => (
                     &mut self.lock_votes,
                     it,
                     Statement::Lock(ballot),
                     ViewMessage::LockCertificate,
                 ),
-                ViewMessage::CommitVote(it) => (
+                ViewMessage::CommitVote(_, it) => (
                     &mut self.commit_votes,
                     it,
                     Statement::Commit(ballot),
@@ -202,13 +202,15 @@ impl Strategy for Equivocate {
                 ViewMessage::Propose(proposal) => {
                     let ballot = Ballot { instance, view, proposer: from, cut: proposal.cut };
                     let vote = signer.vote(&Statement::Lock(ballot));
-                    cx.send([from], say_in(&ballot, ViewMessage::LockVote(vote)));
+                    cx.send([from], say_in(&ballot, ViewMessage::LockVote(ballot.cut, vote)));
                 }
                 ViewMessage::LockCertificate(QuorumCertificate { ballot, .. }) => {
                     let vote = signer.vote(&Statement::Commit(*ballot));
-                    cx.send([from], say_in(ballot, ViewMessage::CommitVote(vote)));
+                    cx.send([from], say_in(ballot, ViewMessage::CommitVote(ballot.cut, vote)));
                 }
-                ViewMessage::LockVote(_) | ViewMessage::CommitVote(_) | ViewMessage::WantCut(_) => {
+                ViewMessage::LockVote(..)
+                | ViewMessage::CommitVote(..)
+                | ViewMessage::WantCut(_) => {
                     let rival = self.rivals.get_mut(&(instance, view));
                     if let Some(rival) = rival.filter(|rival| rival.recipients.contains(from)) {
                         rival.hear(cx, from, body);

@@ -129,8 +129,8 @@ fn forgery(cx: &mut Context) -> Message {
     let vote: Vote = cx.setup.signer.vote(&Statement::Lock(ballot));
     let header = far_header(cx, lane);
     let body = match cx.rng.random_range(0..9) {
-        0 => ViewMessage::LockVote(vote),
-        1 => ViewMessage::CommitVote(vote),
+        0 => ViewMessage::LockVote(ballot.cut, vote),
+        1 => ViewMessage::CommitVote(ballot.cut, vote),
         2 => ViewMessage::LockCertificate(QuorumCertificate { ballot, votes }),
         3 => ViewMessage::CommitCertificate(QuorumCertificate { ballot, votes }),
         4 => ViewMessage::CoinShare(CoinShare(cx.rng.random())),

@@ -227,7 +227,7 @@ impl Ordering for Liar {
                 });
             }
         }
-        for sends in [&mut step.now, &mut step.after_sync] {
+        for sends in step.queues() {
             let told = std::mem::take(sends).into_iter().filter_map(|outgoing| {
                 self.note(|pool, me| pool.note(me, me, &outgoing.message));
                 self.through(outgoing, |strategy, cx, outgoing| strategy.say(cx, outgoing))
@@ -239,7 +239,7 @@ impl Ordering for Liar {
             Some(())
         });
         step.now.append(&mut self.cx.sends);
-        for outgoing in step.now.iter().chain(&step.after_sync) {
+        for outgoing in step.messages() {
             self.note(|pool, me| pool.note_request(me, outgoing));
         }
         step.events.append(&mut self.cx.events);

@@ -75,7 +75,9 @@ impl Strategy for Stall {
         let Input::Message { message, .. } = &input else { return Some(input) };
         match message {
             Message::Agreement(AgreementMessage {
-                view, body: ViewMessage::CommitVote(_), ..
+                view,
+                body: ViewMessage::CommitVote(..),
+                ..
             }) => cx.setup.verifier.rules().has_leader(*view).then_some(input),
             _ => Some(input),
         }

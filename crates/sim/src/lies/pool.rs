@@ -136,10 +136,10 @@ impl Pool {
         match body {
             ViewMessage::NewView(new_view) => self.note_new_view(new_view),
             ViewMessage::Propose(it) => it.new_view.iter().for_each(|it| self.note_new_view(it)),
-            ViewMessage::LockVote(vote) => {
+            ViewMessage::LockVote(_, vote) => {
                 self.note_vote(from, *vote, |it| matches!(it, Statement::Lock(it) if is_own(it)));
             }
-            ViewMessage::CommitVote(vote) => {
+            ViewMessage::CommitVote(_, vote) => {
                 self.note_vote(from, *vote, |it| matches!(it, Statement::Commit(it) if is_own(it)));
             }
             ViewMessage::LockCertificate(lock) => {

@@ -144,8 +144,8 @@ impl Replay {
             }
             &mut Message::Agreement(AgreementMessage { instance, view, ref mut body }) => {
                 match body {
-                    ViewMessage::LockVote(vote)
-                    | ViewMessage::CommitVote(vote)
+                    ViewMessage::LockVote(_, vote)
+                    | ViewMessage::CommitVote(_, vote)
                     | ViewMessage::VoteCopy(_, _, vote) => *vote = other_vote()?,
                     ViewMessage::ViewChange(view_change) => view_change.vote = other_vote()?,
                     ViewMessage::CoinShare(share) => {

@@ -92,7 +92,7 @@ pub(super) fn is_help(message: &Message) -> bool {
             )
             | Message::Link(LinkMessage::Complaint(_))
             | Message::Agreement(AgreementMessage {
-                body: LockVote(_) | CommitVote(_) | CoinShare(_) | ViewChange(_) | VoteCopy(..),
+                body: LockVote(..) | CommitVote(..) | CoinShare(_) | ViewChange(_) | VoteCopy(..),
                 ..
             })
     )

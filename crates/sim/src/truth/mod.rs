@@ -52,6 +52,8 @@ pub(crate) struct Truth {
     true_aggregates: HashSet<(Statement, Aggregate)>,
     /// The highest block that each validator has ever had on its disk.
     reached: Vec<BlockNumber>,
+    /// The same, of the blocks that its witness has covered.
+    covered: Vec<BlockNumber>,
     instances: BTreeMap<BlockNumber, Instance>,
     /// The headers of the chunks that honest validators have stored, by digest.
     headers: HashMap<Digest, Header>,
@@ -92,6 +94,7 @@ impl Truth {
             coins: HashMap::new(),
             true_aggregates: HashSet::new(),
             reached: vec![BlockNumber(0); thresholds.n],
+            covered: vec![BlockNumber(0); thresholds.n],
             instances: BTreeMap::new(),
             headers: HashMap::new(),
             voted_ticks: HashSet::new(),
@@ -223,15 +226,15 @@ impl Truth {
     ) -> Option<&'static str> {
         let (&AgreementMessage { instance, view, ref body }, q) =
             (message, self.thresholds(message.instance).q);
-        if !self.is_open(sender.id(), instance) {
+        if !self.is_open(sender.id(), message) {
             return Some("it or a quorum lacks the block that opens the instance");
         }
         if view > View(0) && self.stopped_in(instance, view.minus(1)).len() < q {
             return Some("fewer than q have left the view before");
         }
         match body {
-            ViewMessage::LockVote(vote)
-            | ViewMessage::CommitVote(vote)
+            ViewMessage::LockVote(_, vote)
+            | ViewMessage::CommitVote(_, vote)
             | ViewMessage::VoteCopy(_, _, vote) => match sender.statement(vote) {
                 Statement::Lock(ballot) => {
                     self.flaw_in_lock_vote(sender.id(), ballot).or_else(|| {
@@ -298,13 +301,29 @@ impl Truth {
         self.signed.by(statement).len() >= self.epochs.of_statement(statement).thresholds().q
     }
 
-    fn is_open(&self, speaker: ValidatorId, instance: BlockNumber) -> bool {
+    /// Only covered heads count (Lemma 3). What runs ahead of the witness may also be ahead of the
+    /// speaker's own head (rule K7).
+    fn is_open(&self, speaker: ValidatorId, message: &AgreementMessage) -> bool {
+        let AgreementMessage { instance, view, ref body } = *message;
         let (window, liars) = (u64::from(self.rules(instance).window), self.signed.given_away());
-        let has = |id: ValidatorId, age| self.reached[id.index()] >= instance.minus(age);
+        let has = |id: ValidatorId, age| self.covered[id.index()] >= instance.minus(age);
         let counts = |id: &ValidatorId| has(*id, 2 * window) || liars.contains(*id);
-        has(speaker, window)
+        let runs_ahead = match body {
+            ViewMessage::Propose(_) => view == View(0) && self.rules(instance).has_leader(view),
+            ViewMessage::WantCut(_)
+            | ViewMessage::Cut(..)
+            | ViewMessage::LockCertificate(_)
+            | ViewMessage::CommitCertificate(_) => true,
+            _ => false,
+        };
+        (runs_ahead || has(speaker, window))
             && self.thresholds(instance).validators().filter(counts).count()
                 >= self.quorum_behind(instance, 2 * window)
+    }
+
+    /// An honest validator's witness has covered this block.
+    pub fn on_covered_head(&mut self, who: ValidatorId, head: BlockNumber) {
+        self.covered[who.index()] = self.covered[who.index()].max(head);
     }
 
     /// An honest validator has this block on its disk.

@@ -11,8 +11,9 @@ use tidelog_node::Gate;
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval;
+use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{
-    Input, Ordering, Retriever, Retrieving, Setup, Step, Summary, Testimony, VotingState,
+    Input, Ordering, Releases, Retriever, Retrieving, Setup, Step, Summary, Testimony, VotingState,
 };
 use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
 
@@ -36,6 +37,8 @@ pub(crate) struct Host {
     pub off_disk: Option<OffDisk>,
     /// The longest that a sync takes.
     pub sync_time: Duration,
+    /// How long a write to its witness takes.
+    pub witness_time: Duration,
     pub stall: Option<Stall>,
     /// The setting with which it starts next, and with which it runs.
     pub vote_only: bool,
@@ -76,8 +79,7 @@ pub(super) struct Process {
     pub testimony: Option<Testimony>,
     /// Its witness while that works, and the bucket that was read.
     pub gate: Option<(Gate, Arc<MemoryDisk>)>,
-    /// The steps that wait for the disk. While there are any, a sync is scheduled.
-    pub unsynced: Vec<Step>,
+    pub pipeline: Pipeline,
     /// A harmed validator's state as of its last step. The orderer may have had input since.
     pub stepped_state: Option<VotingState>,
     pub retriever: Box<dyn Retrieving>,
@@ -88,6 +90,21 @@ pub(super) struct Process {
     pub certified: Slot,
     /// The slots that readers were given again, rebuilt from peers.
     pub recalled: BTreeSet<Slot>,
+}
+
+/// One orderer's steps on their way through the disk and the witness.
+#[derive(Default)]
+pub(super) struct Pipeline {
+    /// The steps that wait for the disk. While there are any, a sync is scheduled or under way.
+    pub unsynced: Vec<Step>,
+    /// So many of those are written, and wait out the [time of their syncs](Shape::time_of_each_sync).
+    pub syncing: usize,
+    pub releases: Releases,
+    /// The stamp that is on its way to the witness.
+    pub covering: Option<WitnessStamp>,
+    /// What the orderer is to be told before its next poll, or at once if it `awaits_cover`.
+    pub covered: Option<Input>,
+    pub awaits_cover: bool,
 }
 
 impl Host {
@@ -105,6 +122,7 @@ impl Host {
             disk,
             off_disk: shape.has_witnesses.then(|| OffDisk::new(shape, id)),
             sync_time: shape.sync_time,
+            witness_time: shape.witness_time,
             stall: None,
             vote_only: shape.vote_only.contains(&id),
             misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
@@ -190,7 +208,7 @@ impl World {
             woken_at: None,
             testimony: self.hosts[host].off_disk.is_none().then(Testimony::default),
             gate: None,
-            unsynced: Vec::new(),
+            pipeline: Pipeline::default(),
             stepped_state: None,
             retriever_alarm: Alarm::default(),
             next_slot,
@@ -277,6 +295,7 @@ impl World {
         if misbehaviour.is_none() {
             self.audit.clocks.on_start(host, orderer.summary().beat);
         }
+        witness.pardon_first_proposals();
         // Damage that struck while it ran takes effect now, with all that it has written since.
         if holding.writes_to_damaged_files {
             witness.pardon_lanes();
@@ -304,6 +323,8 @@ impl World {
                 self.truth.on_block(&newest, &self.audit.clocks);
             }
             self.truth.on_head(setup.signer.id(), newest.block.number);
+            // Its first stamp, which all its votes wait for, will cover that.
+            self.truth.on_covered_head(setup.signer.id(), newest.block.number);
             self.tell_retriever(host, retrieval::Input::Block(newest));
         }
         self.hosts[host].orderers += 1;

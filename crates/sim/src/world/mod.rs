@@ -29,6 +29,7 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Epoch, NodeId, Peer, ValidatorId, Verifier};
 use tidelog_protocol::StreamId;
 use tidelog_protocol::retrieval::{Input, Job};
+use tidelog_protocol::wire::WitnessStamp;
 
 pub(crate) use self::gateways::GatewayId;
 use self::gateways::{Gateway, Reply};
@@ -70,6 +71,8 @@ enum Turn {
     Sync {
         attempt: u32,
     },
+    Synced,
+    Cover(WitnessStamp),
     Reopen,
     PollRetriever,
     /// Its outcome is given at once, or when it is to be `reported`.
@@ -238,6 +241,8 @@ impl World {
             }
             Turn::PollOrderer => self.poll_orderer(host),
             Turn::Sync { attempt } => self.sync(host, attempt),
+            Turn::Synced => self.end_sync(host),
+            Turn::Cover(stamp) => self.cover(host, stamp),
             Turn::Reopen => self.reopen(host),
             Turn::PollRetriever => self.poll_retriever(host),
             Turn::Job { job, reported } => self.perform(host, job, reported),

@@ -7,7 +7,8 @@ use std::time::Duration;
 use tidelog_core::ValidatorId;
 use tidelog_node::{Appointment, Gate, Surroundings};
 use tidelog_protocol::Input;
-use tidelog_store::{Commit, Error, FolderArchive, MemoryDisk, Witness};
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{Error, FolderArchive, MemoryDisk, Witness};
 
 use super::host::{Host, Process};
 use super::{Turn, World};
@@ -37,15 +38,9 @@ impl OffDisk {
         Gate::new(Witness::in_archive(archive, owner, key), Surroundings::default())
     }
 
-    /// Makes the steps that `process` has staged in `commit` durable, and covers their stamps. As with a
-    /// folder, that fails if the witness is no longer the one that was read.
-    pub(super) fn commit(&self, process: &mut Process, mut commit: Commit) -> Result<(), Error> {
-        let Process { store, gate, unsynced, testimony, .. } = process;
-        let Some(stamp) = unsynced.iter().rev().find_map(|step| step.stamp) else {
-            return store.commit(&commit);
-        };
-        gate.iter().for_each(|(gate, _)| gate.stage(&mut commit));
-        store.commit(&commit)?;
+    /// As with a folder, this fails if the witness is no longer the one that was read.
+    pub(super) fn cover(&self, process: &mut Process, stamp: WitnessStamp) -> Result<(), Error> {
+        let Process { store, gate, testimony, .. } = process;
         match gate {
             Some((gate, read)) if self.is_reachable && Arc::ptr_eq(read, &self.bucket) => {
                 testimony.iter_mut().for_each(|it| it.is_lost = false);

@@ -1,5 +1,5 @@
-//! A host's orderer and its disk. The sync is an event of its own, so that the orderer runs ahead
-//! of the disk as it does in a real validator, and a crash can fall between the two.
+//! A host's orderer, its disk and its witness. The sync and the witness's write are events of their
+//! own, so that each runs ahead of the next as in a real validator, and a crash can fall between.
 
 use std::mem;
 use std::rc::Rc;
@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use tidelog_core::{NodeId, Peer, chunk_size};
 use tidelog_node::ordering::stage;
-use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, retrieval};
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, Write, retrieval};
 use tidelog_store::{Commit, Error};
 
 use super::host::{Host, Process};
@@ -100,11 +101,14 @@ impl World {
         else {
             return;
         };
-        let Process { orderer: Some(orderer), orderer_alarm, started, unsynced, stores, .. } =
+        let Process { orderer: Some(orderer), orderer_alarm, started, pipeline, stores, .. } =
             process
         else {
             return;
         };
+        if let Some(covered) = pipeline.covered.take() {
+            orderer.handle(self.now - *started, covered);
+        }
         let (mut step, spent) = costing(|| orderer.poll(self.now - *started));
         if let Some(load) = self.network.loads.get_mut(&host) {
             let chunks = cost::CHUNK * step.stored_chunks().count() as u32;
@@ -123,26 +127,23 @@ impl World {
         }
         let (at_once, epoch, entered) =
             (mem::take(&mut step.now), step.epoch, step.entered.clone());
-        let disk_is_idle = unsynced.is_empty();
-        let durable = if step.writes.is_empty() && disk_is_idle {
-            Some(step)
-        } else {
-            unsynced.push(step);
-            None
-        };
+        pipeline.awaits_cover = step.awaits_cover;
+        let disk_is_idle = pipeline.unsynced.is_empty();
+        let is_durable = step.writes.is_empty() && disk_is_idle;
+        match is_durable {
+            true => pipeline.releases.on_durable(step),
+            false => pipeline.unsynced.push(step),
+        }
         entered.into_iter().for_each(|it| self.enter(host, it));
         if self.hosts[host].rolled_back {
             self.see_if_it_noticed(host);
         }
         self.see_if_it_recovers(host);
         self.post(host, epoch, at_once);
-        match durable {
-            Some(step) => self.release(host, step),
-            None if disk_is_idle => {
-                let done = self.within(self.hosts[host].sync_time);
-                self.give_turn(done, host, Turn::Sync { attempt: 0 });
-            }
-            None => {}
+        if is_durable {
+            self.release_what_is_due(host);
+        } else if disk_is_idle {
+            self.begin_sync(host);
         }
         if let Some(at) = alarm {
             self.give_turn(at, host, Turn::PollOrderer);
@@ -156,7 +157,8 @@ impl World {
         match host.summary().map(|summary| summary.state) {
             None | Some(VotingState::Checking) => {}
             Some(VotingState::Recovering { horizon: None }) => {
-                host.rolled_back = host.process.as_ref().is_some_and(|it| !it.unsynced.is_empty());
+                host.rolled_back =
+                    host.process.as_ref().is_some_and(|it| !it.pipeline.unsynced.is_empty());
             }
             Some(_) if host.off_disk.is_some() => {
                 host.rolled_back = false;
@@ -176,7 +178,9 @@ impl World {
             return;
         };
         match process.stepped_state {
-            Some(VotingState::Recovering { horizon: None }) if process.unsynced.is_empty() => {
+            Some(VotingState::Recovering { horizon: None })
+                if process.pipeline.unsynced.is_empty() =>
+            {
                 host.rolled_back = false;
                 host.witness.on_recovering()
             }
@@ -187,37 +191,103 @@ impl World {
         }
     }
 
+    fn begin_sync(&mut self, host: HostId) {
+        let done = self.within(self.hosts[host].sync_time);
+        self.give_turn(done, host, Turn::Sync { attempt: 0 });
+    }
+
     pub(super) fn sync(&mut self, host: HostId, attempt: u32) {
-        let Host { process: Some(process), off_disk, .. } = &mut self.hosts[host] else { return };
-        let mut commit = Commit::default();
-        for step in &process.unsynced {
+        let Host { process: Some(process), disk, .. } = &mut self.hosts[host] else { return };
+        let Process { store, gate, pipeline, .. } = process;
+        // The witness may have ended the orderer that this sync was for.
+        if pipeline.unsynced.is_empty() || pipeline.syncing > 0 {
+            return;
+        }
+        let (mut commit, syncs) = (Commit::default(), disk.syncs());
+        for step in &pipeline.unsynced {
             step.writes.iter().for_each(|write| stage(&mut commit, write.clone()));
         }
-        let outcome = match off_disk {
-            Some(witness) => witness.commit(process, commit),
-            None => process.store.commit(&commit),
-        };
-        match outcome {
+        commit.witnessed = gate.as_ref().and_then(|(gate, _)| gate.witnessed());
+        match store.commit(&commit) {
             Ok(()) => {
-                for step in mem::take(&mut process.unsynced) {
-                    self.release(host, step);
+                pipeline.syncing = pipeline.unsynced.len();
+                match self.shape.time_of_each_sync * (disk.syncs() - syncs) as u32 {
+                    Duration::ZERO => self.end_sync(host),
+                    time => self.give_turn(self.now + time, host, Turn::Synced),
                 }
-                self.see_if_it_recovers(host);
             }
             Err(Error::ChunksFull { .. }) if attempt < ATTEMPTS => {
                 self.give_turn(self.now + RETRY, host, Turn::Sync { attempt: attempt + 1 })
             }
-            Err(error) => {
-                process.orderer = None;
-                process.unsynced.clear();
-                self.retry_disk(host, &error);
+            Err(error) => self.halt(host, &error),
+        }
+    }
+
+    pub(super) fn end_sync(&mut self, host: HostId) {
+        let Some(Process { pipeline, .. }) = &mut self.hosts[host].process else { return };
+        let steps = Vec::from_iter(pipeline.unsynced.drain(..mem::take(&mut pipeline.syncing)));
+        let stored = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
+        steps.into_iter().for_each(|step| pipeline.releases.on_durable(step));
+        if !pipeline.unsynced.is_empty() {
+            self.begin_sync(host);
+        }
+        // Without mirrors nobody hears of them, and a poll for each would only take time.
+        if !self.mirrors.is_empty() {
+            for header in stored {
+                self.tell_retriever(host, retrieval::Input::Stored(header.into()));
             }
         }
+        self.release_what_is_due(host);
+        self.see_if_it_recovers(host);
+    }
+
+    /// Also begins the witness's next write, unless one is under way.
+    fn release_what_is_due(&mut self, host: HostId) {
+        let Some(Process { pipeline, .. }) = &mut self.hosts[host].process else { return };
+        let next = pipeline.releases.uncovered().filter(|_| pipeline.covering.is_none());
+        pipeline.covering = pipeline.covering.or(next);
+        pipeline.releases.take_due().into_iter().for_each(|step| self.release(host, step));
+        match (next, self.hosts[host].witness_time) {
+            (None, _) => {}
+            (Some(stamp), Duration::ZERO) => self.cover(host, stamp),
+            (Some(stamp), time) => self.give_turn(self.now + time, host, Turn::Cover(stamp)),
+        }
+    }
+
+    pub(super) fn cover(&mut self, host: HostId, stamp: WitnessStamp) {
+        let Host { process: Some(process), off_disk, witness_time, .. } = &mut self.hosts[host]
+        else {
+            return;
+        };
+        if process.pipeline.covering.take_if(|it| *it == stamp).is_none() {
+            return;
+        }
+        if let Some(Err(error)) = off_disk.as_ref().map(|it| it.cover(process, stamp)) {
+            return self.halt(host, &error);
+        }
+        let pipeline = &mut process.pipeline;
+        pipeline.releases.on_covered(stamp);
+        pipeline.covered = Some(Input::Covered(stamp, *witness_time));
+        let due_now = pipeline.covered.take_if(|_| pipeline.awaits_cover);
+        due_now.into_iter().for_each(|it| self.tell_orderer(host, it));
+        self.release_what_is_due(host);
+    }
+
+    fn halt(&mut self, host: HostId, error: &Error) {
+        if let Some(process) = &mut self.hosts[host].process {
+            (process.orderer, process.pipeline) = Default::default();
+        }
+        self.retry_disk(host, error);
     }
 
     fn release(&mut self, host: HostId, step: Step) {
         if let Host { id, misbehaviour: None, .. } = self.hosts[host] {
             self.note_chunks(host, &step.writes);
+            for write in &step.writes {
+                if let Write::Block(full) = write {
+                    self.truth.on_covered_head(id, full.block.number);
+                }
+            }
             for event in &step.events {
                 if let Event::Carried(_, CarryNews::Sealed(batch)) = event {
                     self.audit.chains.on_sealed(id, *batch, step.epoch);
@@ -236,11 +306,8 @@ impl World {
                 self.audit.on_event(&self.truth.epochs, id, event);
             }
         }
-        // Without mirrors nobody hears of them, and a poll for each would only take time.
-        for header in Vec::from_iter(step.stored_chunks().filter(|_| !self.mirrors.is_empty())) {
-            self.tell_retriever(host, retrieval::Input::Stored(header.into()));
-        }
         self.post(host, step.epoch, step.after_sync);
+        self.post(host, step.epoch, step.after_witness);
         for (to, answer) in step.to_mirrors {
             self.send_seatless(
                 self.hosts[host].id.into(),

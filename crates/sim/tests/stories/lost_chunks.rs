@@ -114,7 +114,7 @@ fn a_fence_takes_effect_exactly_w_instances_later() {
                 .send(LIAR, 5, AgreementMessage { instance, view: View(0), body })
                 .run_for(MOMENT);
         }
-        let is_vote = |it: &AgreementMessage| matches!(it.body, ViewMessage::LockVote(_));
+        let is_vote = |it: &AgreementMessage| matches!(it.body, ViewMessage::LockVote(..));
         cluster.overhear().iter().any(|it| it.to.0 == LIAR && it.agreement().is_some_and(is_vote))
     };
     assert!(gets_a_vote(fenced_in.plus(3)) && !gets_a_vote(fenced_in.plus(4)));

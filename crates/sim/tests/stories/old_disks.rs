@@ -1,6 +1,8 @@
 //! Disks that are put back, and what notices that (rules K2, X18 and X19). `docs/guarantees.md` says
 //! what nothing can notice.
 
+use std::time::Duration;
+
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::BlockNumber;
@@ -21,7 +23,8 @@ const BY_CP: Backup = MemoryDisk::copy;
 const IN_PLACE: Backup = MemoryDisk::snapshot;
 
 fn four(has_witnesses: bool) -> Shape {
-    Shape { has_witnesses, ..Shape::of(4) }
+    let witness_time = if has_witnesses { SECOND / 20 } else { Duration::ZERO };
+    Shape { has_witnesses, witness_time, ..Shape::of(4) }
 }
 
 /// Saves a transaction, and lets the cluster come to rest.

@@ -76,15 +76,13 @@ fn a_busy_lane_gets_spare_batches_and_keeps_its_own_when_a_liar_wants_them_all()
     let alone = pay_for_20_s(&mut cluster);
     assert!((10 * 20..=12 * 20).contains(&alone), "{alone}");
 
+    let ticks = batches_of(&cluster, 0);
     cluster.lie(0, [Lie::BadEncoding { batches_per_s: 30.0, batch_bytes: 20_000 }]);
     let beside_the_liar = pay_for_20_s(&mut cluster);
     assert!((70..6 * 20).contains(&beside_the_liar), "{beside_the_liar}");
-    // Three times its quota, and the burst of that quota.
-    assert!(
-        (8 * 20..=12 * 20 + 10).contains(&batches_of(&cluster, 0)),
-        "{}",
-        batches_of(&cluster, 0)
-    );
+    // Three times its quota, the 2 s of that quota's burst, and the batch that overdraws it.
+    let bad = batches_of(&cluster, 0) - ticks;
+    assert!((8 * 20..=12 * 20 + 9).contains(&bad), "{bad} after {ticks}");
 }
 
 /// At 16 validators, the chunks that judge a mended batch of a few bytes are 4 KB with their paths.

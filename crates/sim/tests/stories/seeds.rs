@@ -10,7 +10,7 @@ use tidelog_sim::{
 };
 
 /// How many kinds of each the seeds draw.
-const FAULTS: usize = 22;
+const FAULTS: usize = 23;
 const LIES: usize = 18;
 
 fn assert_passed(tally: &Tally) {

@@ -2,6 +2,7 @@
 //!
 //! `docs/storage.md` says what is asked of the server.
 
+mod notes;
 mod trial;
 
 use std::{
@@ -10,6 +11,7 @@ use std::{
     error::Error as _,
     io, iter,
     sync::{Arc, OnceLock, mpsc},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -23,10 +25,15 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use self::trial::Conditional;
+use self::{
+    notes::{Notes, Writing},
+    trial::Conditional,
+};
 use super::{
-    Archive,
-    bucket_answers::{has_checksum_of, is_not_implemented, not_the_bucket, proves_absence},
+    Archive, NoteTrouble,
+    bucket_answers::{
+        has_checksum_of, is_not_implemented, is_throttled, not_the_bucket, proves_absence,
+    },
     bucket_settings,
     patience::{Patience, SILENCE, longest_wait},
 };
@@ -34,6 +41,8 @@ use crate::{Error, Result, format::MAGIC};
 
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
+/// How long a put with a condition waits for a server that limits the writes to one object.
+const THROTTLED_FOR: Duration = Duration::from_secs(3);
 
 /// An [`Archive`] in a bucket. Each validator needs a prefix of its own.
 pub struct BucketArchive {
@@ -45,6 +54,7 @@ pub struct BucketArchive {
     patience: Patience,
     /// What [`Archive::replace`] has last put under each name, and the version that the server gave it.
     replaced: Mutex<BTreeMap<String, (Bytes, PutResult)>>,
+    notes: Mutex<Notes>,
     /// Whether the server keeps the conditions of puts, once a [`trial`] has settled that. If it does,
     /// no replacement goes without one.
     verdict: OnceLock<Result<(), trial::Flaw>>,
@@ -112,6 +122,7 @@ impl BucketArchive {
             location,
             patience,
             replaced,
+            notes: Mutex::default(),
             verdict: OnceLock::new(),
             has_timeout,
             runtime: Some(runtime),
@@ -124,7 +135,15 @@ impl BucketArchive {
         limit: Duration,
         call: impl Future<Output = object_store::Result<T>> + Send + 'static,
     ) -> io::Result<object_store::Result<T>> {
-        let limit = if self.has_timeout { Duration::MAX } else { limit };
+        self.wait_at_most(if self.has_timeout { Duration::MAX } else { limit }, call)
+    }
+
+    /// The same, whatever the operator has set.
+    fn wait_at_most<T: Send + 'static>(
+        &self,
+        limit: Duration,
+        call: impl Future<Output = object_store::Result<T>> + Send + 'static,
+    ) -> io::Result<object_store::Result<T>> {
         let (answer, answered) = mpsc::channel();
         if let Some(runtime) = &self.runtime {
             runtime.spawn(async move { answer.send(tokio::time::timeout(limit, call).await).ok() });
@@ -157,24 +176,35 @@ impl BucketArchive {
             && !has_checksum_of(answer, &bytes)
             && self.download(name)?.0 != Some(bytes)
         {
-            return Err(not_the_bucket("the put was answered, but the object does not come back"));
+            return Err(put_that_does_not_come_back());
         }
         outcome
+    }
+
+    /// The call that [`Conditional::download`] waits for.
+    fn fetch(
+        &self,
+        name: &str,
+    ) -> impl Future<Output = object_store::Result<(Option<Bytes>, PutMode)>> + use<> {
+        let (bucket, path) = (self.requests.clone(), Path::from(name));
+        async move {
+            let object = match bucket.get(&path).await {
+                Err(error) if proves_absence(&error) => return Ok((None, PutMode::Create)),
+                outcome => outcome?,
+            };
+            let unchanged = if_tagged(object.meta.e_tag.clone().unwrap_or_default());
+            Ok((Some(object.bytes().await?), unchanged))
+        }
+    }
+
+    fn keeps_conditions(&self) -> bool {
+        self.verdict.get() == Some(&Ok(()))
     }
 }
 
 impl Conditional for BucketArchive {
     fn download(&self, name: &str) -> io::Result<(Option<Bytes>, PutMode)> {
-        let (bucket, path) = (self.requests.clone(), Path::from(name));
-        let download = async move {
-            let object = bucket.get(&path).await?;
-            let unchanged = if_tagged(object.meta.e_tag.clone().unwrap_or_default());
-            Ok((Some(object.bytes().await?), unchanged))
-        };
-        match self.wait(longest_wait(LARGEST_ANSWER), download)? {
-            Err(error) if proves_absence(&error) => Ok((None, PutMode::Create)),
-            outcome => outcome.map_err(with_root_cause),
-        }
+        self.wait(longest_wait(LARGEST_ANSWER), self.fetch(name))?.map_err(with_root_cause)
     }
 
     fn put_if(
@@ -184,12 +214,22 @@ impl Conditional for BucketArchive {
         condition: PutMode,
     ) -> io::Result<Option<PutResult>> {
         use object_store::Error::{AlreadyExists, Precondition};
-        match self.upload(name, bytes.clone(), condition)? {
-            Err(Precondition { .. } | AlreadyExists { .. }) => Ok(None),
-            Err(error) if is_not_implemented(&error) => Ok(None),
-            outcome => outcome.map(Some).map_err(with_root_cause),
+        let end = Instant::now() + THROTTLED_FOR;
+        loop {
+            match self.upload(name, bytes.clone(), condition.clone())? {
+                Err(Precondition { .. } | AlreadyExists { .. }) => return Ok(None),
+                Err(error) if is_not_implemented(&error) => return Ok(None),
+                Err(error) if is_throttled(&error) && Instant::now() < end => {
+                    thread::sleep(notes::PAUSE)
+                }
+                outcome => return outcome.map(Some).map_err(with_root_cause),
+            }
         }
     }
+}
+
+fn put_that_does_not_come_back() -> io::Error {
+    not_the_bucket("the put was answered, but the object does not come back")
 }
 
 fn if_tagged(tag: String) -> PutMode {
@@ -228,7 +268,7 @@ impl Archive for BucketArchive {
         }
         let answer = match self.put_if(name, &new, unchanged)? {
             Some(answer) => answer,
-            None if self.verdict.get() == Some(&Ok(())) || self.get(name)?.as_ref() != old => {
+            None if self.keeps_conditions() || self.get(name)?.as_ref() != old => {
                 return Ok(false);
             }
             // Some servers refuse even a true condition.
@@ -236,6 +276,22 @@ impl Archive for BucketArchive {
         };
         self.replaced.lock().insert(name.to_owned(), (new, answer));
         Ok(true)
+    }
+
+    fn replace_note(
+        &self,
+        name: &str,
+        old: Option<&Bytes>,
+        note_with: &dyn Fn(u64) -> Bytes,
+        patience: Duration,
+    ) -> io::Result<Option<Bytes>> {
+        let new = note_with(notes::nonce());
+        let writing = Writing { bucket: self, name, old, new: &new, was_throttled: false };
+        Ok(writing.run(patience)?.then_some(new))
+    }
+
+    fn note_trouble(&self) -> Option<NoteTrouble> {
+        self.notes.lock().trouble()
     }
 
     fn require_conditions(&self) -> io::Result<()> {

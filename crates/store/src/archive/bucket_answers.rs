@@ -98,6 +98,12 @@ pub(super) fn is_not_implemented(error: &Error) -> bool {
         || text.contains("501 Not Implemented") && text.contains("<Code>")
 }
 
+/// Whether the server asks for fewer requests. R2 and Google say 429, and Amazon has a code for it.
+pub(super) fn is_throttled(error: &Error) -> bool {
+    let text = error.to_string();
+    text.contains("429 Too Many Requests") || text.contains("<Code>SlowDown")
+}
+
 /// Most servers tag an object with the MD5 of its bytes. Those that encrypt with managed keys do not.
 pub(super) fn has_checksum_of(answer: &PutResult, bytes: &[u8]) -> bool {
     let checksum = hex::encode(Md5::digest(bytes));

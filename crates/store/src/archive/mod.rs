@@ -14,11 +14,28 @@ mod patience;
 mod unreadable;
 pub(crate) mod upload;
 
-use std::io;
+use std::{io, time::Duration};
 
 pub use bucket::BucketArchive;
 use bytes::Bytes;
 pub use folder::FolderArchive;
+
+/// Why a bucket makes a poor witness, though it is a safe one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NoteTrouble {
+    /// It answers 429 or `SlowDown` to most writes.
+    #[error(
+        "its witness's bucket limits the writes to one object, which slows every vote: name a \
+         `witness.folder`"
+    )]
+    Throttled,
+    /// Its answer to a put names a version.
+    #[error(
+        "its witness's bucket keeps a version of every note, which slows votes more and more: name \
+         a `witness.bucket` without versioning, or a `witness.folder`"
+    )]
+    Versioned,
+}
 
 /// Named objects, with `/` between the parts of a name. None is ever deleted. Calls may be slow, but must end.
 pub trait Archive: Send + Sync {
@@ -34,6 +51,25 @@ pub trait Archive: Send + Sync {
             return Ok(false);
         }
         self.put(name, new).map(|()| true)
+    }
+
+    /// Like [`Self::replace`], for a witness's note, and returns the new one. That is made from a
+    /// nonce, by which a write whose answer is lost can be recognised. Failures are ridden out for
+    /// about as long as `patience`.
+    fn replace_note(
+        &self,
+        name: &str,
+        old: Option<&Bytes>,
+        note_with: &dyn Fn(u64) -> Bytes,
+        _patience: Duration,
+    ) -> io::Result<Option<Bytes>> {
+        let new = note_with(0);
+        Ok(self.replace(name, old, new.clone())?.then_some(new))
+    }
+
+    /// What makes the writes of notes slow, as far as the last ones have shown.
+    fn note_trouble(&self) -> Option<NoteTrouble> {
+        None
     }
 
     /// Fails unless, from now on, no [replacement](Self::replace) that takes effect late can undo a later one.

@@ -104,6 +104,41 @@ fn give_bucket_behind_a_proxy(cluster: &Cluster) -> Arc<AtomicBool> {
 }
 
 #[test]
+fn a_witness_moves_from_a_bucket_with_versions_to_its_own_and_bears_lost_answers_there() {
+    let (mut cluster, objects) = (Cluster::created(4), Objects::default());
+    let loses_an_answer = Arc::new(AtomicBool::new(false));
+    let is_due = loses_an_answer.clone();
+    let endpoint = serve(move |request| match request.line() {
+        ("put", target) if target.starts_with("/logs/3/witness-") => {
+            objects.store(&request);
+            request.answer_with(200, "etag: \"0\"\r\nx-amz-version-id: 7", "");
+        }
+        ("put", target) if target.contains("/witness-") && is_due.swap(false, SeqCst) => {
+            objects.store(&request)
+        }
+        _ => objects.serve(request),
+    });
+    give_bucket(&cluster, &endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    until("it names the remedy", || cluster.detail(3).contains("`witness.bucket`"));
+    pay_and_stop(&mut cluster, "before");
+
+    configure(&cluster, 3, "same_disk = false\nbucket = 's3://notes/own'");
+    cluster.start_all();
+    cluster.submit(3, "in its own bucket");
+    loses_an_answer.store(true, SeqCst);
+    cluster.submit(3, "though an answer is lost");
+    assert!(!loses_an_answer.load(SeqCst) && !cluster.detail(3).contains("`witness.bucket`"));
+    let log = cluster.logged(3);
+    assert!(!log.contains("cannot write to its witness") && !log.contains("will vote again"));
+
+    put_back_the_last_instant(&mut cluster);
+    cluster.start(3);
+    until_exposed(&cluster, 3);
+}
+
+#[test]
 fn votes_wait_for_a_bucket_that_is_the_only_witness() {
     let mut cluster = Cluster::created(4);
     let is_away = give_bucket_behind_a_proxy(&cluster);

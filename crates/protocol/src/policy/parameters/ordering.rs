@@ -205,6 +205,9 @@ pub mod views {
     pub const SLACK: Duration = ms(350);
     /// The same for each validator.
     pub const SLACK_EACH: Duration = ms(2);
+    /// A write to the witness counts for at most this, so that a validator with a sick one still
+    /// complains of a dead leader.
+    pub const SLOWEST_WITNESS: Duration = ms(250);
     /// For each validator, the least time between two blocks. Asynchronous views cost far more.
     pub const BLOCK_INTERVAL: Duration = Duration::from_micros(500);
     pub const ASYNCHRONOUS_BLOCK_INTERVAL: Duration = ms(8);

@@ -34,13 +34,14 @@ impl Answers {
     pub fn add(&mut self, step: Step) {
         self.0.writes.extend(step.writes);
         self.0.after_sync.extend(step.after_sync);
+        self.0.after_witness.extend(step.after_witness);
         self.0.now.extend(step.now);
         self.0.events.extend(step.events);
         self.0.vote_delay = step.vote_delay;
     }
 
     pub fn sent(&self) -> impl Iterator<Item = &Outgoing> {
-        self.0.now.iter().chain(&self.0.after_sync)
+        self.0.messages()
     }
 
     pub fn dispersal(&self) -> impl Iterator<Item = &DispersalMessage> {
@@ -68,11 +69,11 @@ impl Answers {
     }
 
     pub fn has_lock_vote(&self) -> bool {
-        any!(self.said(), ViewMessage::LockVote(_))
+        any!(self.said(), ViewMessage::LockVote(..))
     }
 
     pub fn has_commit_vote(&self) -> bool {
-        any!(self.said(), ViewMessage::CommitVote(_))
+        any!(self.said(), ViewMessage::CommitVote(..))
     }
 
     pub fn has_lane_vote(&self) -> bool {

@@ -7,6 +7,7 @@ use tidelog_core::{BlockNumber, FullBlock, Header, Rules, Timestamp, Tip, Valida
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, ClockReport, Cut, DispersalMessage, LedgerMessage,
     LinkMessage, Message, Offer, Proposal, RecoveryMessage, ViewChangeCertificate, ViewMessage,
+    WitnessStamp,
 };
 use tidelog_protocol::{
     ClockReading, Input, Orderer, Ordering, Setup, Summary, Testimony, Ticket, Tuning, Unreadable,
@@ -22,6 +23,9 @@ pub struct Solo {
     orderer: Orderer,
     setup: Setup,
     pub disk: Disk,
+    /// While this is set, its witness takes no stamp.
+    pub witness_hangs: bool,
+    uncovered: Option<WitnessStamp>,
     now: Duration,
     /// The reading with which a test has last set its clock, and when. Until then it stands still.
     clock: Option<(ClockReading, Duration)>,
@@ -47,8 +51,9 @@ impl Solo {
         let setup =
             Setup { verifier: verifier(rules), signer: signer(0), keychain: None, tuning, seed: 0 };
         disk.write(&Orderer::genesis());
+        let (orderer, witness_hangs) = (start(&setup, now, &disk).unwrap(), false);
         let mut solo =
-            Self { orderer: start(&setup, now, &disk).unwrap(), setup, disk, now, clock: None };
+            Self { orderer, setup, disk, witness_hangs, uncovered: None, now, clock: None };
         solo.restart();
         solo
     }
@@ -82,7 +87,15 @@ impl Solo {
             self.read_clock();
             let step = self.orderer.poll(self.now);
             self.disk.write(&step.writes);
+            self.uncovered = step.stamp.or(self.uncovered);
+            let awaits_cover = step.awaits_cover;
             answers.add(step);
+            if let Some(stamp) = self.uncovered.take_if(|_| !self.witness_hangs) {
+                self.input(Input::Covered(stamp, Duration::ZERO));
+                if awaits_cover {
+                    continue;
+                }
+            }
             self.now = self.orderer.deadline().min(end);
             if self.now == end {
                 return answers;

@@ -122,7 +122,7 @@ fn a_time_that_lags_releases_no_coin_share() {
         };
         cluster
             .run_for(SECOND)
-            .lose(move |it| says(it, |it| matches!(it, ViewMessage::LockVote(_))));
+            .lose(move |it| says(it, |it| matches!(it, ViewMessage::LockVote(..))));
         cluster.overhear();
         (0..entries).for_each(|_| _ = cluster.submit_any(0, 100));
         let packets = cluster.run_for(2 * MINUTE).overhear();
