@@ -286,7 +286,14 @@ impl Archive for BucketArchive {
         patience: Duration,
     ) -> io::Result<Option<Bytes>> {
         let new = note_with(notes::nonce());
-        let writing = Writing { bucket: self, name, old, new: &new, was_throttled: false };
+        let writing = Writing {
+            bucket: self,
+            name,
+            old,
+            new: &new,
+            was_throttled: false,
+            is_forbidden: false,
+        };
         Ok(writing.run(patience)?.then_some(new))
     }
 

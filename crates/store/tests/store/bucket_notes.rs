@@ -158,8 +158,8 @@ fn a_write_gives_up_on_a_bucket_that_takes_no_put_and_says_why() {
     let server = Server::new();
     let mut witness = witness_at(&server.endpoint);
     for _ in 0..1000 {
-        server.next_put(|_, it| it.answer(403, "<Error><Code>AccessDenied</Code></Error>"));
+        server.next_put(|_, it| it.answer(400, "<Error><Code>BadDigest</Code></Error>"));
     }
     let failure = witness.write(&1_u64).unwrap_err().to_string();
-    assert!(failure.contains("AccessDenied"), "{failure}");
+    assert!(failure.contains("BadDigest"), "{failure}");
 }

@@ -66,6 +66,8 @@ pub(super) struct Writing<'a> {
     pub old: Option<&'a Bytes>,
     pub new: &'a Bytes,
     pub was_throttled: bool,
+    /// Whether the server has refused the credentials, which no waiting mends.
+    pub is_forbidden: bool,
 }
 
 /// What a read has shown.
@@ -82,7 +84,7 @@ impl Writing<'_> {
         let last = self.bucket.notes.lock().last.take();
         let last = last.filter(|(name, note, _)| name == self.name && Some(note) == self.old);
         let mut outcome = self.attempt(last.map(|(.., unchanged)| unchanged));
-        while outcome.is_err() && Instant::now() < end {
+        while outcome.is_err() && !self.is_forbidden && Instant::now() < end {
             outcome = self.attempt(None);
             if outcome.is_err() {
                 thread::sleep(PAUSE);
@@ -102,7 +104,7 @@ impl Writing<'_> {
             Found::Old(unchanged) => unchanged,
             found => return Ok(matches!(found, Found::New)),
         };
-        use object_store::Error::{AlreadyExists, Precondition};
+        use object_store::Error::{AlreadyExists, PermissionDenied, Precondition, Unauthenticated};
         let (is_refused, failure) = match self.put(unchanged) {
             Ok(Ok(answer)) if has_checksum_of(&answer, self.new) => {
                 self.remember(PutMode::Update(answer.into()));
@@ -111,6 +113,8 @@ impl Writing<'_> {
             Ok(Ok(_)) => (false, super::put_that_does_not_come_back()),
             Ok(Err(error)) => {
                 self.was_throttled |= is_throttled(&error);
+                self.is_forbidden =
+                    matches!(error, PermissionDenied { .. } | Unauthenticated { .. });
                 let is_refused = matches!(error, Precondition { .. } | AlreadyExists { .. });
                 (is_refused || is_not_implemented(&error), with_root_cause(error))
             }
