@@ -26,8 +26,10 @@ With 32 validators in four regions, 41,000 payments a second, syncs of 2 ms and 
 | --- | --- | --- | --- |
 | before | 1,447, 1,479, 1,559 | 1,983, 1,967, 1,903 | 1,358, 1,359, 1,308 |
 | with K7 and the longer timeout | 687, 687, 683 | 851, 871, 855 | 1,439, 1,438, 1,366 |
+| and with blocks spread over two more writes, on a later base and not in turns | 691, 687, 687 | 855, 839, 843 | 1,487, 1,476, 1,449 |
 
-The aim was a median of 680. The processors also have more to do, since blocks and syncs no longer wait for the witness and so come more often.
+The aim was a median of 680, and it is missed by 7 ms. We guessed that blocks bunch up when the window of instances is full, but spreading them gained nothing, and was taken out again. We have not traced the rest.
+The processors have 6% more to do. Our guess is that blocks and syncs come more often now that they do not wait for the witness.
 
 ## What each change gains
 
@@ -57,7 +59,8 @@ These follow from the table above, and were not timed one by one. A write costs 
 
 ## What we had overlooked
 
-- A leader counts a lane as prompt if its certificates take under a third of the view timeout, and that knew only round trips. By arithmetic, a witness of 50 ms pushes far lanes over it. The timeout and the interval between blocks now include the validator's own measure of a write.
+- A leader counts a lane as prompt if its certificates take under a third of the view timeout, and that knew only round trips. By arithmetic, a witness of 50 ms pushes far lanes over it. The timeout now includes the validator's own measure of a write.
+- In the simulator, a slow witness let votes arrive after a roll-back that nothing could notice, and the owner took them for false ones. That needs a cluster without witnesses, in which such an owner counts as a liar anyway.
 - A step that began a recovery made no stamp, and its votes left all the same. They are dropped now.
 - A process that is resumed with its memory can now offer a second header before its first write fails. Its votes still count nowhere. We found no cure that does not make the first payment after each pause wait for the witness.
 
