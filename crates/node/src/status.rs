@@ -593,6 +593,7 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
     status.released = store.released().0;
     status.chunk_store_bytes = health.chunk_bytes;
     status.whole_log_bytes = health.log_bytes;
+    status.block_bytes = health.block_bytes;
     status.disk_free_bytes = Some(health.free_bytes);
     status.archive_bytes = health.archived_bytes;
     if status.first_slot > status.ordered && status.block > 0 {

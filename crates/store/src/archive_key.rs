@@ -49,6 +49,20 @@ impl ArchiveKey {
         key.hmac().chain_update(codec::encode(&owner)).chain_update(root)
     }
 
+    /// The tag of `bytes` that are archived for this `purpose`, under a key of its own too.
+    pub(crate) fn tag_over(&self, purpose: &[u8], bytes: &[u8]) -> Digest {
+        Digest(self.mac_over(purpose, bytes).finalize().into_bytes().into())
+    }
+
+    pub(crate) fn has_made_over(&self, tag: &Digest, purpose: &[u8], bytes: &[u8]) -> bool {
+        self.mac_over(purpose, bytes).verify_slice(&tag.0).is_ok()
+    }
+
+    fn mac_over(&self, purpose: &[u8], bytes: &[u8]) -> Hmac<Sha256> {
+        let key = Hasher::new(b"tidelog/archived/").bytes(&self.0.0).bytes(purpose).finish();
+        Self(key).hmac().chain_update(bytes)
+    }
+
     fn hmac(&self) -> Hmac<Sha256> {
         Hmac::new_from_slice(&self.0.0).expect("HMAC takes a key of any length")
     }

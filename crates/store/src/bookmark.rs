@@ -26,6 +26,7 @@ pub(crate) struct Bookmark {
     pub log: Place,
     pub thinned: Place,
     pub spilled: Place,
+    pub old_blocks: Place,
     pub round: Option<Round>,
 }
 
@@ -60,6 +61,7 @@ impl Bookmark {
     pub fn doubt_archive(&mut self) {
         self.thinned.owed.insert(EVERYTHING);
         self.spilled.owed.insert(EVERYTHING);
+        self.old_blocks.owed.insert(EVERYTHING);
         self.round = None;
     }
 
@@ -67,8 +69,8 @@ impl Bookmark {
         *self == Self::default()
     }
 
-    fn places(&self) -> [&Place; 4] {
-        [&self.blocks, &self.log, &self.thinned, &self.spilled]
+    fn places(&self) -> [&Place; 5] {
+        [&self.blocks, &self.log, &self.thinned, &self.spilled, &self.old_blocks]
     }
 
     /// Whether a start from `older` would be sound too early, or wait for what is now done.

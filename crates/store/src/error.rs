@@ -47,6 +47,9 @@ pub enum Error {
     #[error("the archive cannot {action} {name}: {cause}")]
     Archive { action: &'static str, name: String, cause: io::Error },
 
+    #[error("that block is in the archive, and is being fetched")]
+    NotAtHand,
+
     #[error("a shard's store needs an archive key, by which it knows its own verdicts")]
     NoArchiveKey,
 

@@ -168,11 +168,14 @@ pub(crate) fn inspect(
     report.damaged_slots = damaged.into_iter().collect();
     report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
+    let has_gaps = !report.damaged_slots.is_empty() || !report.missing_blocks.is_empty();
     let is_repaired = |path: &String| {
+        let of_blocks = path.starts_with("blocks/0") || path.starts_with("archive/blocks/");
         let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
         of_slots && report.damaged_slots.is_empty()
             || path.starts_with("archive/spilled/") && report.lost_shares.is_empty()
-            || path.starts_with("blocks/0") && report.missing_blocks.is_empty()
+            || of_blocks && report.missing_blocks.is_empty()
+            || path.starts_with("archive/index/") && !has_gaps
     };
     let damaged = BTreeSet::from_iter(store.files.damaged().into_iter().chain(unmended.clone()));
     (report.repaired_files, report.damaged_files) =

@@ -9,6 +9,8 @@ pub struct Health {
     pub chunk_bytes: u64,
     /// How much of its budget the whole log has used.
     pub log_bytes: u64,
+    /// How much of their budget the blocks have used.
+    pub block_bytes: u64,
     /// How much room the disk has beside the reserve.
     pub free_bytes: u64,
     /// The size of the packs that the archive's catalogue lists.

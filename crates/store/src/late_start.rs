@@ -52,12 +52,15 @@ impl Store {
 
     /// The run of blocks that should be fetched from peers next.
     pub fn wanted_blocks(&self) -> Result<Option<Range<BlockNumber>>> {
+        if !self.blocks().has_room() {
+            return Ok(None);
+        }
         if !self.awaits_log_start() {
             return Ok(self.blocks().first_gap());
         }
         // The slot is in the first gap that ends after it, or else in a block that is here or is yet to come.
         for gap in self.blocks().gaps() {
-            let after = self.blocks().get(gap.end)?;
+            let after = self.blocks().at_hand(gap.end)?;
             if after.is_some_and(|it| it.block.first_slot > self.named_slot()) {
                 return Ok(Some(gap.start.max(gap.end.minus(BLOCKS_AT_ONCE))..gap.end));
             }

@@ -5,8 +5,8 @@
 //! | `safety` | the records that forbid contradicting a signature | compaction |
 //! | `own` | batches that were accepted here | what is unordered, and some 64 MB more |
 //! | `chunks` | the own chunk of each batch that was voted for | a hard budget |
-//! | `blocks` | the decided blocks, perhaps with gaps | nothing: they are small |
-//! | `log` | the retrieved prefix and its Merkle tree | an optional budget |
+//! | `blocks` | the decided blocks, perhaps with gaps | a budget, while the archive works |
+//! | `log` | the retrieved prefix and its Merkle tree | an optional budget, and a part of the blocks' |
 //! | `catalogue` | the root of the list of the archive's packs | about a page, and 60 bytes a day |
 //! | `losses` | what is lost and not yet restored | joining neighbours |
 //! | `scrub` | where the reading and the listing of all this go on after a start | one small file |
@@ -39,6 +39,7 @@ mod fsck;
 mod fsck_note;
 mod health;
 mod holdings;
+mod index;
 mod inherited;
 mod late_start;
 mod legacy;

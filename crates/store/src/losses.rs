@@ -15,7 +15,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Sizes, Slot};
+use tidelog_core::{BlockNumber, Digest, Sizes, Slot};
 
 use crate::{
     Result, Settings,
@@ -92,6 +92,23 @@ pub(crate) struct Lost {
     /// No loss: an earlier program has released this very disk from the slots below.
     #[serde(deserialize_with = "default_if_absent")]
     pub released: Slot,
+    #[serde(deserialize_with = "default_if_absent")]
+    pub archived_rows: ArchivedRows,
+}
+
+/// No loss: which rows of the [indexes](crate::index) may have moved to the archive.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ArchivedRows {
+    /// For each kind of index, the number from which all its rows are on the disk.
+    pub ends: [u64; 3],
+    /// The roots of the largest perfect subtrees over the slots before that, from left to right.
+    pub peaks: Vec<Digest>,
+}
+
+impl ArchivedRows {
+    pub fn raise(&mut self, kind: usize, end: u64) {
+        self.ends[kind] = self.ends[kind].max(end);
+    }
 }
 
 impl Lost {

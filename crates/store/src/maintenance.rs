@@ -16,6 +16,9 @@ pub enum Maintenance {
     /// Keeps the whole log within its budget. It also
     /// reads all stores and the archive, slowly and again and again, to find damage.
     Archive,
+    /// Keeps the blocks and the indexes within their budget, and fetches old blocks for those who
+    /// cannot wait for the archive.
+    Blocks,
     /// Looks for the shares that are owed, and stores those that retrieval has fetched.
     Shares,
     /// Holds the files that only a start reads against memory, and mends them. It never waits for the archive.
@@ -26,8 +29,14 @@ pub enum Maintenance {
 
 impl Maintenance {
     /// A running validator needs them all.
-    pub const ALL: [Self; 5] =
-        [Self::Chunks, Self::Archive, Self::Shares, Self::StartFiles, Self::UnreadablePacks];
+    pub const ALL: [Self; 6] = [
+        Self::Chunks,
+        Self::Archive,
+        Self::Shares,
+        Self::Blocks,
+        Self::StartFiles,
+        Self::UnreadablePacks,
+    ];
 }
 
 impl Store {
@@ -68,6 +77,20 @@ impl Store {
                     &self.reserve,
                 ))?
             }
+            Maintenance::Blocks => {
+                let (blocks, reserve) = (&self.blocks, &self.reserve);
+                // One that fails must not keep the others from their turn.
+                let outcomes = [
+                    blocks.grant_wishes().map(|()| false),
+                    blocks.move_oldest(reserve),
+                    blocks.adopt(),
+                    blocks.move_rows(reserve),
+                    self.log.move_rows(reserve),
+                ];
+                outcomes
+                    .into_iter()
+                    .try_fold(false, |more, it| unless_archive(it).map(|it| it | more))?
+            }
             Maintenance::Shares => {
                 let put = unless_archive(self.put_fetched_shares());
                 unless_archive(self.review_owed_shares())? | put?
@@ -81,7 +104,9 @@ impl Store {
                 let failure = self.scrub.lock().failure();
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
-                self.packs.access.probe(self.log.is_crowded() || self.chunks.is_crowded());
+                let crowded =
+                    [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
+                self.packs.access.probe(crowded.contains(&true));
                 let surveyed = self.survey.step(self.holdings());
                 // The bookmark goes past a loss only once the list of losses has it.
                 if self.losses.are_durable() {

@@ -9,13 +9,12 @@ use parking_lot::Mutex;
 use tidelog_core::Slot;
 
 use crate::{
-    Archive, Blocks, Disk, Found, Opening, Result, Store, WholeLog,
-    archive::packs::Packs,
+    Archive, Disk, Found, Opening, Result, Store, WholeLog,
     bookmark::{BookmarkFile, EVERYTHING},
     chunks::Chunks,
     disk::Files,
     evidence::Evidence,
-    foreign::own_frames,
+    foreign::packs_and_blocks,
     format::Manifest,
     fsck_note, log,
     losses::{Loss, Losses},
@@ -42,10 +41,7 @@ impl Store {
         mend_marks(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         losses.learn_sizes(&sizes);
-        let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-        let own_frames = own_frames(settings, Some(blocks.clone()), losses.clone());
-        let packs =
-            Arc::new(Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?);
+        let (packs, blocks) = packs_and_blocks(archive, &files, &settings, &losses)?;
         upgrade(&files, &losses, &packs.catalogue)?;
         packs.catalogue.save()?;
         let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;

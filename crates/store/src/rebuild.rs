@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use crate::{
-    Archive, Blocks, Disk, Error, Inspection, Opening, Result, WholeLog,
-    archive::{access::failure, packs::Packs},
+    Archive, Disk, Error, Inspection, Opening, Result, WholeLog,
+    archive::access::failure,
     chunks::Chunks,
     disk::Files,
-    foreign::own_frames,
+    foreign::packs_and_blocks,
     format::Segment,
     fsck::{inspect, mended},
     losses::Losses,
@@ -31,10 +31,7 @@ pub fn rebuild(
     mend_closed_files(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
     losses.learn_sizes(&opening.sizes);
-    let blocks = Arc::new(Blocks::new(&files, &settings, losses.clone()));
-    let own_frames = own_frames(settings, Some(blocks.clone()), losses.clone());
-    let packs =
-        Arc::new(Packs::open(archive.clone(), &files, &settings, (losses.clone(), own_frames))?);
+    let (packs, blocks) = packs_and_blocks(archive.clone(), &files, &settings, &losses)?;
     safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     blocks.rebuild()?;
@@ -48,6 +45,7 @@ pub fn rebuild(
         while packs.catalogue.walk_on()? {}
         packs.catalogue.publish()?;
         packs.catalogue.save()?;
+        while blocks.adopt()? {}
     }
     let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);

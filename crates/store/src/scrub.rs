@@ -49,6 +49,8 @@ const SEARCH_PACE: u64 = 10;
 const FIRST_DISK_BYTES: u64 = 512_000_000;
 /// The same for each section of the archive, which takes about 6 s on a link that has room.
 const FIRST_ARCHIVE_BYTES: u64 = 128_000_000;
+/// The same for the archived blocks, of which every validator has a copy.
+const FIRST_OLD_BLOCK_BYTES: u64 = 8_000_000;
 /// The most slots that it takes in, since each counts for a read.
 const FIRST_SLOTS: u64 = FIRST_ARCHIVE_BYTES / READ_BYTES;
 /// In which steps a first pass goes as fast as a search: for a minute, once the start has had a
@@ -70,6 +72,7 @@ pub(crate) struct Scrub {
     chunks: Pass,
     thinned: Pass,
     spilled: Pass,
+    old_blocks: Pass,
     /// The search that is under way, as the list of losses numbers it.
     search: Option<u64>,
     /// Whether the spilled chunks come first in the next turn, since the thinned log used up the last.
@@ -124,6 +127,11 @@ impl Scrub {
                 ..Pass::first(&bookmark.thinned, thinned, FIRST_ARCHIVE_BYTES)
             },
             spilled: Pass::first(&bookmark.spilled, EVERYTHING, FIRST_ARCHIVE_BYTES),
+            old_blocks: Pass::first(
+                &bookmark.old_blocks,
+                0..held.blocks.archived_end(),
+                FIRST_OLD_BLOCK_BYTES,
+            ),
             ..Self::default()
         }
     }
@@ -136,6 +144,7 @@ impl Scrub {
             log: self.log.place(),
             thinned: self.thinned.place(),
             spilled: self.spilled.place(),
+            old_blocks: self.old_blocks.place(),
             round: None,
         };
         let failed_reads = &held.files.failed_reads;
@@ -149,6 +158,9 @@ impl Scrub {
             match section {
                 Section::Log => bookmark.thinned.owed.insert(slots),
                 Section::Spilled => bookmark.spilled.owed.insert(slots),
+                Section::Blocks => bookmark.old_blocks.owed.insert(slots),
+                // All that these hold can be made again.
+                _ => false,
             };
         }
         bookmark
@@ -161,6 +173,7 @@ impl Scrub {
             || self.log.is_first && held.log.len() > Slot(0)
             || self.thinned.is_first && held.log.archived_below() > Slot(0)
             || self.spilled.is_first && held.packs.last_spilled_folder().is_some()
+            || self.old_blocks.is_first && held.blocks.archived_end() > 0
     }
 
     /// Why something could not be read, if it has not been read since.
@@ -169,8 +182,8 @@ impl Scrub {
         failing.map(|pass| pass.error.clone())
     }
 
-    fn passes(&self) -> [&Pass; 5] {
-        [&self.blocks, &self.log, &self.chunks, &self.thinned, &self.spilled]
+    fn passes(&self) -> [&Pass; 6] {
+        [&self.blocks, &self.log, &self.chunks, &self.thinned, &self.spilled, &self.old_blocks]
     }
 
     /// Whether a search is under way, and does not merely wait for what it has failed to read.
@@ -182,6 +195,10 @@ impl Scrub {
     fn begin_search(&mut self, search: Option<u64>, held: Holdings) {
         let old = std::mem::replace(self, Self { search, steps: self.steps, ..Self::default() });
         let Some(suspects) = held.losses.look(|lost| lost.suspects.clone()) else { return };
+        if !suspects.contains(&(EVERYTHING.end - 1)) {
+            // The survey lists their packs again if any is missed.
+            self.old_blocks = Pass { has_ended: true, ..old.old_blocks };
+        }
         let log = held.log;
         let thinned = log.start().0..log.archived_below().0;
         self.thinned = old.thinned.searching(thinned, &suspects, log.thinned_below());
@@ -209,18 +226,8 @@ impl Scrub {
 
         let share = pace * DISK_BYTES;
         let numbers = || block_numbers(blocks);
-        self.blocks.step(
-            share,
-            &mut AnyTime,
-            numbers,
-            each(|number| blocks.scrub(BlockNumber(number))),
-        );
-        self.log.step(
-            share,
-            &mut AnyTime,
-            || log.start().0..log.len().0,
-            each(|slot| log.scrub(Slot(slot))),
-        );
+        self.blocks.step(share, &mut AnyTime, numbers, |left| blocks.scrub(left));
+        self.log.step(share, &mut AnyTime, || log.start().0..log.len().0, |left| log.scrub(left));
         self.chunks.step(
             share,
             &mut AnyTime,
@@ -231,11 +238,18 @@ impl Scrub {
         let share = pace * ARCHIVE_BYTES;
         let afresh = |end| {
             packs.forget_cached();
+            log.forget_cached();
             log.start().0..end
         };
         // While the archive does not answer, every read fails at once, and a pass would skip it all.
         // Nor can a pass miss a spilled pack that the catalogue has yet to find.
         if packs.access.is_readable() && packs.catalogue.is_complete() {
+            let old_blocks = || {
+                blocks.forget_cached();
+                1..blocks.archived_end().max(1)
+            };
+            // They are few beside the batches, and get a part of the pace to match.
+            self.old_blocks.step(share / 4, turns, old_blocks, |left| blocks.scrub_archived(left));
             for is_spilled in [self.is_spilled_next, !self.is_spilled_next] {
                 let was_open = turns.is_open();
                 if is_spilled {
@@ -263,8 +277,8 @@ impl Scrub {
             // It waits for what it has failed to read, unless a new loss calls for a new search anyway.
             search => self.search = search.filter(|_| search == losses.search_wanted()),
         }
-        let Self { blocks, log, chunks, thinned, spilled, .. } = self;
-        for pass in [blocks, log, chunks, thinned, spilled] {
+        let Self { blocks, log, chunks, thinned, spilled, old_blocks, .. } = self;
+        for pass in [blocks, log, chunks, thinned, spilled, old_blocks] {
             pass.rest = pass.rest.saturating_sub(1);
         }
     }

@@ -22,6 +22,8 @@ pub struct Settings {
     pub chunk_budget: u64,
     /// The bytes of whole batches to keep out of the archive, if not all.
     pub log_budget: Option<u64>,
+    /// The bytes of blocks to keep out of the archive.
+    pub block_budget: u64,
     /// What goes to the archive when the whole log outgrows its budget. A mirror always keeps all.
     pub retention: Retention,
     /// The size at which a new file is begun, unless a small budget calls for smaller ones.
@@ -62,7 +64,7 @@ pub enum Retention {
 }
 
 impl Settings {
-    /// The defaults for a founder or a mirror: 1,024 MB of chunks, and the whole log for ever.
+    /// The defaults for a founder or a mirror: 1,024 MB of chunks, 32 GB of blocks, and the whole log for ever.
     pub fn new(cluster: Digest, me: impl Into<Peer>, thresholds: Thresholds) -> Self {
         let me = me.into();
         let node = match me {
@@ -77,6 +79,7 @@ impl Settings {
             archive_key: None,
             chunk_budget: 1_024_000_000,
             log_budget: None,
+            block_budget: 32_000_000_000,
             retention: Retention::default(),
             segment_bytes: 16_000_000,
             first_slot: None,
@@ -91,6 +94,11 @@ impl Settings {
     /// Whether batches go to the archive whole.
     pub(crate) fn archives_whole(&self) -> bool {
         self.retention == Retention::Whole || self.me.is_mirror()
+    }
+
+    /// The bytes of the log's index and tree that stay on the disk, though their slots have left.
+    pub(crate) fn index_budget(&self) -> u64 {
+        self.block_budget / 8
     }
 
     /// Room is freed a segment at a time, so a budget must hold many of them.

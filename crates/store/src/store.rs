@@ -315,6 +315,7 @@ impl Store {
         Health {
             chunk_bytes: self.chunks.used(),
             log_bytes: self.log.bytes(),
+            block_bytes: self.blocks.bytes(),
             free_bytes: self.room.load(SeqCst),
             archived_bytes: self.packs.catalogue.bytes(),
             uploaded_bytes: self.packs.uploaded(),

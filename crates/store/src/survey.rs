@@ -104,7 +104,7 @@ impl Survey {
         let has_missed = held.packs.access.take_news_of_missing();
         if has_missed
             && held.losses.search_wanted().is_some()
-            && has_many_volumes(held)
+            && (has_many_volumes(held) || held.blocks.archived_end() > 0)
             && !before.is_listing_all()
         {
             before = Progress::default();
@@ -118,10 +118,14 @@ impl Survey {
     }
 }
 
-/// No later folder has to hold anything, in either section.
+/// No later folder has to hold anything, in any section.
 pub(crate) fn last_folder(held: Holdings) -> Option<u64> {
     let of_log = held.log.archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
-    of_log.max(held.packs.last_spilled_folder())
+    of_log.max(held.packs.last_spilled_folder()).max(last_folder_of_blocks(held))
+}
+
+fn last_folder_of_blocks(held: Holdings) -> Option<u64> {
+    Some(held.blocks.archived_end().checked_sub(1)? / FOLDER_SLOTS)
 }
 
 /// The numbers of the folders that may have to hold something.
@@ -163,10 +167,12 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
         // An archive that was put back lacks the newest packs.
         listed.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
         listed.extend(packs.last_spilled_folder());
+        listed.extend(last_folder_of_blocks(held));
     }
     for folder in listed {
         log.survey(folder)?;
         held.survey_spilled(folder)?;
+        held.blocks.survey(folder)?;
     }
     let following = Some((next + 1).max(all.start)).filter(|it| *it < folders(held).end);
     let (stage, next) = match stage {

@@ -86,7 +86,12 @@ fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
             note,
         ];
     };
-    let disk = [status.chunk_store_bytes, status.whole_log_bytes, status.archive_bytes];
+    let disk = [
+        status.chunk_store_bytes,
+        status.whole_log_bytes,
+        status.block_bytes,
+        status.archive_bytes,
+    ];
     let if_reading = |cell| if status.vote_only { "-".into() } else { cell };
     [
         id,

@@ -74,11 +74,14 @@ fn listen(Listen { peers, clients }: Listen) -> Checked {
 }
 
 fn limits(limits: Limits) -> Checked {
-    let budgets =
-        [("chunk_store_mb", Some(limits.chunk_store_mb)), ("whole_log_mb", limits.whole_log_mb)];
-    for (key, budget) in budgets {
-        if let Some(mb) = budget.filter(|mb| *mb < LEAST_BUDGET_MB) {
-            let remedy = format!("make it at least {LEAST_BUDGET_MB}, or leave it out");
+    let budgets = [
+        ("chunk_store_mb", Some(limits.chunk_store_mb), LEAST_BUDGET_MB),
+        ("whole_log_mb", limits.whole_log_mb, LEAST_BUDGET_MB),
+        ("blocks_mb", limits.blocks_mb, 1),
+    ];
+    for (key, budget, least) in budgets {
+        if let Some(mb) = budget.filter(|mb| *mb < least) {
+            let remedy = format!("make it at least {least}, or leave it out");
             return wrong(format!("`limits.{key}` is only {mb}"), remedy);
         }
         if let Some(mb) = budget.filter(|mb| *mb >= MOST_BUDGET_MB) {

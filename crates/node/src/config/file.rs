@@ -108,11 +108,13 @@ pub struct Limits {
     pub chunk_store_mb: u64,
     /// The budget of the whole log. Without one, it keeps everything.
     pub whole_log_mb: Option<u64>,
+    /// The budget of the blocks, if not 32,000. The index of the whole log gets an eighth as much.
+    pub blocks_mb: Option<u64>,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { chunk_store_mb: 1024, whole_log_mb: None }
+        Self { chunk_store_mb: 1024, whole_log_mb: None, blocks_mb: None }
     }
 }
 

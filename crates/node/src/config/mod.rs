@@ -256,14 +256,16 @@ impl Config {
     pub fn store_settings(&self) -> Settings {
         let NodeFile { limits, archive, .. } = &self.file;
         let (committee, bytes) = (&self.cluster.committee, |mb: u64| mb.saturating_mul(1_000_000));
+        let defaults = Settings::new(committee.id(), self.me.peer(), committee.thresholds());
         Settings {
             node: self.me.node,
             archive_key: Some(self.archive_key()),
             chunk_budget: bytes(limits.chunk_store_mb),
             log_budget: limits.whole_log_mb.map(bytes),
+            block_budget: limits.blocks_mb.map_or(defaults.block_budget, bytes),
             retention: archive.keep,
             first_slot: self.from,
-            ..Settings::new(committee.id(), self.me.peer(), committee.thresholds())
+            ..defaults
         }
     }
 
@@ -319,7 +321,7 @@ impl Config {
         let Some(from) = self.from.filter(|_| store.log().len() > Slot(0)) else { return Ok(()) };
         let start = store.log().start();
         // A block that is damaged must not stop the start, which repairs it.
-        let block = store.blocks().containing(start).ok().flatten();
+        let block = store.blocks().containing_at_hand(start).ok().flatten();
         if from >= start && block.is_none_or(|it| from < it.block.end_slot()) {
             return Ok(());
         }

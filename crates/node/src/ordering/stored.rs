@@ -77,7 +77,7 @@ pub(super) struct Stored(pub Arc<Store>);
 
 impl Storage for Stored {
     fn block(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>, Unreadable> {
-        self.0.blocks().get(number).map_err(unreadable)
+        self.0.blocks().at_hand(number).map_err(unreadable)
     }
 
     fn lost_blocks(&self) -> Vec<BlockNumber> {

@@ -182,6 +182,7 @@ impl Collector for Snapshot {
                 status.chunk_store_full.into(),
             ),
             ("whole_log_bytes", "Size of the whole log.", status.whole_log_bytes as f64),
+            ("block_bytes", "Size of the blocks on the disk.", status.block_bytes as f64),
             ("archive_bytes", "Size of the archive.", status.archive_bytes as f64),
             ("accused_validators", "Validators proven to lie.", status.accused.len() as f64),
             (

@@ -113,11 +113,23 @@ impl LogStores {
         let (form, slots) = match task {
             Task::Serve(_, Question::Batches { form, slots, .. }) => (form, slots),
             Task::Serve(_, Question::Shares { slots, .. }) => (&Form::Whole, slots),
+            Task::Serve(
+                _,
+                Question::Blocks { first: number, .. } | Question::BlockHash(number),
+            ) => {
+                return self.store.blocks().at_hand(*number).is_err();
+            }
+            Task::Serve(_, Question::Leaf { slot, .. }) => {
+                return *slot < self.store.log().indexed_from();
+            }
             _ => return false,
         };
-        slots.iter().any(|slot| match self.ordered_header(*slot) {
-            Some(header) => waits_for_archive(&self.store, *form, *slot, &header),
-            None => self.store.may_have_inherited(*slot),
+        slots.iter().any(|slot| match self.store.blocks().containing_at_hand(*slot) {
+            Ok(block) => match block.as_ref().and_then(|it| it.header(*slot)) {
+                Some(header) => waits_for_archive(&self.store, *form, *slot, header),
+                None => self.store.may_have_inherited(*slot),
+            },
+            Err(_) => true,
         })
     }
 
@@ -163,7 +175,7 @@ impl LogStores {
             Task::Survey(slots, with_leaves) => Outcome::Surveyed(slots, Vec::new(), with_leaves),
             Task::FindBare(slots) => {
                 let bare = |slot| match self.store.log().has_only_leaf(slot).ok()? {
-                    true => Ordered::of(&*self.block_of(slot)?, slot).map(Some),
+                    true => Ordered::of(&*self.stored_block_of(slot)?, slot).map(Some),
                     false => Some(None),
                 };
                 let found = Vec::from_iter(slots.into_iter().map(bare));
@@ -263,7 +275,9 @@ impl LogStores {
             }
             Question::Blocks { first, last } => {
                 let (mut blocks, mut bytes) = (Vec::new(), 0);
-                for full in (first.0..=last.0).rev().map_while(|n| self.block(BlockNumber(n))) {
+                for full in
+                    (first.0..=last.0).rev().map_while(|n| self.stored_block(BlockNumber(n)))
+                {
                     let full = FullBlock { decision: Default::default(), ..(*full).clone() };
                     bytes += codec::encode(&full).len();
                     blocks.push(full);
@@ -273,7 +287,9 @@ impl LogStores {
                 }
                 (!blocks.is_empty()).then_some(Answer::Blocks(blocks))?
             }
-            Question::BlockHash(number) => Answer::BlockHash(self.block(number)?.block.hash()),
+            Question::BlockHash(number) => {
+                Answer::BlockHash(self.stored_block(number)?.block.hash())
+            }
             Question::Leaf { slot, slots } => {
                 let path = or_later(log.path(slot, slots))?;
                 Answer::Leaf(or_later(log.leaf(slot))?, path)
@@ -281,12 +297,21 @@ impl LogStores {
         })
     }
 
+    fn stored_block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
+        or_later(self.store.blocks().get(number))
+    }
+
+    /// The block that holds `slot`. Unlike [`Storage::block_of`], it waits for the archive.
+    pub(super) fn stored_block_of(&self, slot: Slot) -> Option<Arc<FullBlock>> {
+        or_later(self.store.blocks().containing(slot))
+    }
+
     fn code(&self, slot: Slot) -> Thresholds {
         self.store.sizes().at(slot)
     }
 
     fn ordered_header(&self, slot: Slot) -> Option<Header> {
-        self.block_of(slot)?.header(slot).copied()
+        self.stored_block_of(slot)?.header(slot).copied()
     }
 
     /// An archive that has outlived the disk serves before the blocks are back (rule S10).
@@ -383,7 +408,7 @@ impl LogStores {
             return leaf.header == header.digest() && leaf.contents.is_none();
         }
         let Some((kind, time)) =
-            self.block_of(slot).and_then(|it| Some((it.kind(slot)?, it.block.slot_time())))
+            self.stored_block_of(slot).and_then(|it| Some((it.kind(slot)?, it.block.slot_time())))
         else {
             return false;
         };
@@ -455,13 +480,14 @@ fn or_later<T>(read: tidelog_store::Result<Option<T>>) -> Option<T> {
     read.ok().flatten()
 }
 
+/// The state machine calls these on its own thread, so none of them waits for the archive.
 impl Storage for LogStores {
     fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
-        or_later(self.store.blocks().get(number))
+        or_later(self.store.blocks().at_hand(number))
     }
 
     fn block_of(&self, slot: Slot) -> Option<Arc<FullBlock>> {
-        or_later(self.store.blocks().containing(slot))
+        or_later(self.store.blocks().containing_at_hand(slot))
     }
 
     fn first_gap(&self) -> Option<Range<BlockNumber>> {
@@ -500,6 +526,6 @@ impl Storage for LogStores {
     }
 
     fn root(&self, slots: Slot) -> Option<Digest> {
-        or_later(self.store.log().root(slots))
+        or_later(self.store.log().root_at_hand(slots))
     }
 }

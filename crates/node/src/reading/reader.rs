@@ -18,7 +18,7 @@ use tidelog_core::{
     Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicProof, TopicSlot,
 };
 use tidelog_protocol::retrieval::{
-    Certified, Entry, Event, Input, Storage, download_overhead, slot_bytes,
+    Certified, Entry, Event, Input, download_overhead, slot_bytes,
 };
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -241,7 +241,7 @@ impl Reader {
 
     /// The first slot that is kept here. Only a mirror's is above zero, and it refuses earlier ones (rule U3).
     pub fn first_slot(&self) -> Slot {
-        self.0.stores.first_slot()
+        self.0.stores.store().first_slot()
     }
 
     /// The entries from slot `from` on: a `portion` of them, at least one, and none only at
@@ -318,8 +318,8 @@ impl Reader {
             let (mut room, slots) =
                 (bytes, (slots.start.0..slots.end.0).map(Slot).take(RELAY_SLOTS));
             let leaf = |slot| {
-                let length =
-                    stores.block_of(slot).filter(|_| room > 0)?.header(slot)?.length as usize;
+                let length = stores.stored_block_of(slot).filter(|_| room > 0)?.header(slot)?.length
+                    as usize;
                 room = room.saturating_sub(length);
                 Some((stores.store().log().leaf(slot).ok()??, length))
             };
@@ -647,9 +647,9 @@ impl Reader {
 fn plan(stores: &LogStores, slots: Range<Slot>, allowance: Weight) -> (Range<Slot>, Weight) {
     let thresholds = stores.store().sizes().largest();
     let (mut end, mut weight) = (slots.start, Weight::default());
-    let mut block = stores.block_of(slots.start);
+    let mut block = stores.stored_block_of(slots.start);
     while end < slots.end {
-        block = block.filter(|it| it.block.contains(end)).or_else(|| stores.block_of(end));
+        block = block.filter(|it| it.block.contains(end)).or_else(|| stores.stored_block_of(end));
         let Some(header) = block.as_ref().and_then(|it| it.header(end)) else { break };
         let more = Weight {
             room: weight.room + header.length as usize + slot_bytes(thresholds),

@@ -36,27 +36,35 @@ pub(super) fn folder_number(path: &str) -> Option<u64> {
     Some(u64::from(number_in(outer, 6)?) * FOLDERS_PER_VOLUME + u64::from(number_in(inner, 3)?))
 }
 
-/// The two kinds of thing in the archive. Both stay for ever.
+/// The kinds of thing in the archive. All stay for ever.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Section {
     /// Chunks that were pushed out of the chunk store, and restored shares.
     Spilled,
     /// The old end of the whole log, thinned or not.
     Log,
+    /// Old blocks, with their numbers in the place of slots.
+    Blocks,
+    /// Old pieces of the [indexes](crate::index), likewise.
+    Index,
 }
 
 impl Section {
-    pub const ALL: [Self; 2] = [Self::Spilled, Self::Log];
+    pub const ALL: [Self; 4] = [Self::Spilled, Self::Log, Self::Blocks, Self::Index];
+    /// Those that hold batches or their chunks.
+    pub const OF_BATCHES: [Self; 2] = [Self::Spilled, Self::Log];
 
     pub(super) fn name(self) -> &'static str {
         match self {
             Self::Spilled => "spilled",
             Self::Log => "log",
+            Self::Blocks => "blocks",
+            Self::Index => "index",
         }
     }
 
     pub(super) fn of(path: &str) -> Self {
-        if path.starts_with(Self::Log.name()) { Self::Log } else { Self::Spilled }
+        Self::ALL.into_iter().find(|it| path.starts_with(it.name())).unwrap_or(Self::Spilled)
     }
 
     pub(super) fn folder(self, slot: Slot) -> String {

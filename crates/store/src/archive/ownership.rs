@@ -159,7 +159,7 @@ fn get(archive: &dyn Archive, name: &str) -> io::Result<Option<Bytes>> {
 /// Whether the archive holds any pack. It fails if the first is of another format, as it is in an
 /// archive from before owners were named.
 pub(super) fn has_packs(archive: &dyn Archive) -> io::Result<bool> {
-    for section in [Section::Log, Section::Spilled] {
+    for section in [Section::Log, Section::Spilled, Section::Blocks] {
         if let Some(name) = first_packs(archive, section.name(), 2)?.first() {
             scan(archive, name)?;
             return Ok(true);

@@ -272,7 +272,7 @@ impl Packs {
     /// What [`Self::find`] may have to fetch for `slot`. This lists its folders, and reads no pack.
     pub fn locate(&self, slot: Slot) -> Result<ArchivePlace> {
         let mut packs = Vec::new();
-        for section in Section::ALL {
+        for section in Section::OF_BATCHES {
             packs.extend(self.candidates(section, slot)?.iter().map(|(it, _)| it.path.to_string()));
         }
         Ok(ArchivePlace { folder: slot.0 / FOLDER_SLOTS, packs })
@@ -280,7 +280,7 @@ impl Packs {
 
     /// Whether the archive must be asked for `slot`, if only for a listing. It waits for nothing.
     pub fn may_hold(&self, slot: Slot) -> bool {
-        Section::ALL.into_iter().any(|section| {
+        Section::OF_BATCHES.into_iter().any(|section| {
             let listing =
                 self.cached.lock().listings.peek(&(section, slot.0 / FOLDER_SLOTS)).cloned();
             listing.is_none_or(|it| it.iter().any(|path| path.name.slots().contains(&slot.0)))

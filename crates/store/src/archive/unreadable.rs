@@ -153,7 +153,7 @@ impl Unreadable {
     /// The slots whose reading would repeat the reads that leave it [in doubt](Self::is_in_doubt).
     pub fn slots_in_doubt(&self) -> Vec<(Section, Range<u64>)> {
         if self.paths.len() >= MOST {
-            return vec![(Section::Log, 0..u64::MAX), (Section::Spilled, 0..u64::MAX)];
+            return Section::ALL.map(|section| (section, 0..u64::MAX)).into();
         }
         let slots = |path: &str| {
             let Some(folder) = folder_number(path) else {
@@ -162,8 +162,8 @@ impl Unreadable {
             // Any read there lists the folder. The log fills a folder from its first slot on, and
             // spilled packs are found by looking back.
             let slot = match Section::of(path) {
-                Section::Log => folder * FOLDER_SLOTS,
                 Section::Spilled => (folder + 1) * FOLDER_SLOTS - 1,
+                _ => folder * FOLDER_SLOTS,
             };
             Some(slot..slot + 1)
         };

@@ -37,7 +37,11 @@ pub(crate) struct Upload<'a, T> {
 impl Packs {
     /// Like [`Self::put`], for chunks.
     pub fn put_spilled<T: Serialize>(&self, values: &BTreeMap<Slot, T>) -> Result<()> {
-        let section = Section::Spilled;
+        self.put_in(Section::Spilled, values)
+    }
+
+    /// Like [`Self::put`], for values that need no care beyond their `section`.
+    pub fn put_in<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
         self.put(&Upload { section, values, repairs_end: Slot(0), cuts: &[], leaf: |_| None })
     }
 

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, io, ops::Range};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 
-use super::{Disk, folder_of, if_present};
+use super::{Disk, if_present};
 use crate::{Error, retry::Retry};
 
 /// If a file has more runs of failed bytes than this, all between them is read again too.
@@ -116,7 +116,7 @@ impl FailedReads {
     pub fn doubts_file_in(&self, folder: &str) -> bool {
         let known = self.0.lock();
         let mut paths = known.paths.iter();
-        paths.any(|(path, failed)| folder_of(path) == folder && known.is_in_doubt(path, failed))
+        paths.any(|(path, failed)| path.starts_with(folder) && known.is_in_doubt(path, failed))
     }
 
     /// The number to give to [`Self::note_full_read`] after a pass that begins now.

@@ -18,7 +18,7 @@ pub(crate) use segment::{Reopen, Segment};
 use serde::{Deserialize, Deserializer};
 pub use series::Location;
 pub(crate) use series::{Manifest, Series, segment_path, segments_in};
-pub(crate) use table::{Origin, Table};
+pub(crate) use table::{Origin, PIECE_ROWS, Table};
 
 /// The version of everything that this crate writes, but for the name of the owner.
 const VERSION: u32 = 2;

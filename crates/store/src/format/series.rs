@@ -23,6 +23,16 @@ pub struct Location {
 }
 
 impl Location {
+    /// The same frame once it is in the archive. No frame on a disk is at that offset.
+    pub(crate) fn archived(self) -> Self {
+        Self { segment: 0, offset: 0, size: self.size }
+    }
+
+    /// Whether it is on the disk, if the segments there begin with `first_segment`.
+    pub(crate) fn is_from(self, first_segment: u32) -> bool {
+        self.offset > 0 && self.segment >= first_segment
+    }
+
     /// What the frame holds, unless it is damaged or gone. Takes no lock.
     pub(crate) fn read<T: DeserializeOwned>(
         self,

@@ -15,6 +15,7 @@ use crate::{
     archive::packs::Packs,
     disk::Files,
     format::{Draft, Location, Manifest, Series, segment_path},
+    index::Kind,
     losses::{Loss, Losses},
     mending::mend_series,
 };
@@ -64,8 +65,10 @@ impl WholeLog {
     ) -> Result<()> {
         let log = Self::new(files, settings, packs, losses);
         Appender::recover(&log, Replay::Everything)?;
-        (0..log.len().0).try_for_each(|slot| log.scrub(Slot(slot)).map(drop))?;
-        log.rows.sync()?;
+        for slot in log.start().0..log.len().0 {
+            log.scrub(&mut (slot..slot + 1))?;
+        }
+        log.rows.local.sync()?;
         log.tree.sync()
     }
 
@@ -79,6 +82,7 @@ impl WholeLog {
             self.losses.strike(|lost| {
                 lost.log_start = (block, start);
                 lost.blocks.remove(0..block.0);
+                lost.archived_rows.ends[Kind::Slots as usize..].fill(0);
             });
             self.losses.save()?;
             self.start.set(start.0);
@@ -118,7 +122,7 @@ impl WholeLog {
     /// Decides what the bytes behind the last sound row of the index are. As far as slots have been `ordered`, they
     /// count as the damaged rows of lost slots. The rest is junk, and is cut off. All are in doubt while that end is unknown.
     pub(crate) fn settle_end(&self, ordered: impl FnOnce() -> Result<Option<Slot>>) -> Result<()> {
-        let rows = Slot(self.rows.len()?);
+        let rows = Slot(self.rows.local.len()?);
         if rows <= self.len() {
             return Ok(());
         }
@@ -129,10 +133,10 @@ impl WholeLog {
         if end >= rows {
             return self.losses.save();
         }
-        self.rows.report_damage();
+        self.rows.local.report_damage();
         self.losses.add(Loss::Unknown);
         self.losses.save()?;
-        self.rows.truncate(end.0)
+        self.rows.local.truncate(end.0)
     }
 
     /// Lists as lost those of the doubtful slots that have been `ordered`.
@@ -174,8 +178,10 @@ impl Appender {
         let doubt = || log.losses.add(Loss::ANY_PACK);
         let mut series = Series::<Closed>::resume(&log.files, FOLDER, segment_bytes, doubt)?;
         let Closed { len, thinned_below, .. } = &mut series.manifest.state;
-        if (*len).min(*thinned_below) < log.start() {
-            (*len, *thinned_below) = (log.start().max(*len), log.start().max(*thinned_below));
+        // The archive has all about the slots before this one, whatever has become of the folder.
+        let least = log.indexed_from();
+        if (*len).min(*thinned_below) < least {
+            (*len, *thinned_below) = (least.max(*len), least.max(*thinned_below));
             // A manifest that differs from memory passes for damaged. A lost one is saved once it is whole.
             if !series.state_was_lost {
                 series.save()?;
@@ -183,10 +189,11 @@ impl Appender {
         }
         let (first, last) = (series.manifest.first, series.manifest.last);
         let closed = series.manifest.state;
-        let rows = log.rows.len()?;
-        let rows_were_lost = rows < closed.len.0;
+        let rows = log.rows.local.len()?;
+        let rows_were_lost =
+            rows < closed.len.0 || log.rows.local.lacks_piece_of(Some(least.0..closed.len.0))?;
         if rows_were_lost {
-            log.rows.report_damage();
+            log.rows.local.report_damage();
         }
         let is_whole = replay == Replay::Needed && !rows_were_lost && !series.state_was_lost;
         let edge = if is_whole { log.tree.edge(closed.len)? } else { None };
@@ -201,7 +208,7 @@ impl Appender {
         let edge = edge.or_else(|| synced.clone());
         let from_scratch = edge.is_none();
         let mut appender =
-            Self { series, edge: edge.unwrap_or_else(|| log.tree.empty_edge()), rows: Vec::new() };
+            Self { series, edge: edge.unwrap_or_else(|| log.tree.first_edge()), rows: Vec::new() };
         log.extent.lock().first_segment = first;
 
         // To an edge from memory, every frame would look like a repair.
@@ -224,7 +231,7 @@ impl Appender {
         appender.bridge(log, closed.len.max(Slot(rows)), replay)?;
         let len = appender.len();
         // What fails its checksum behind the last row may be junk. A start decides that in `settle_end`.
-        let last_row = (len.0..rows).rfind(|slot| !matches!(log.rows.get(*slot), Ok(None)));
+        let last_row = (len.0..rows).rfind(|slot| !matches!(log.rows.local.get(*slot), Ok(None)));
         let known = last_row.map_or(len, |slot| Slot(slot).next()).max(closed.len).max(log.len());
         if len < known {
             log.losses.add(Loss::LogEnd(known));
@@ -260,7 +267,7 @@ impl Appender {
             let Some(hash) = hash else { return Ok(false) };
             self.edge.push(hash);
             let is_archived = missing < self.series.manifest.state.thinned_below
-                || log.rows.get(missing.0)?.is_some_and(|row| !log.is_local(&row.location));
+                || log.rows.local.get(missing.0)?.is_some_and(|row| !log.is_local(&row.location));
             if !is_archived {
                 log.damaged(missing);
             }
@@ -315,7 +322,7 @@ impl Appender {
         log.tree.write(&mut self.edge)?;
         log.tree.sync()?;
         self.write_tables(log)?;
-        log.rows.sync()?;
+        log.rows.local.sync()?;
         self.series.manifest.state =
             Closed { len: self.len(), thinned_below: self.len(), ..closed };
         self.series.save()?;
@@ -340,11 +347,14 @@ impl Appender {
     }
 
     fn write_tables(&mut self, log: &WholeLog) -> Result<()> {
-        log.rows.put(&self.rows)?;
+        log.rows.local.put(&self.rows)?;
         log.tree.write(&mut self.edge)?;
         for (slot, _) in self.rows.drain(..).filter(|(_, row)| row.repaired) {
             // A bad sector of the tree must not keep a slot from being repaired.
-            log.tree.mend_over(Slot(slot), self.edge.len()).ok();
+            // Nor must an archive that hangs.
+            if Slot(slot) >= log.indexed_from() {
+                log.tree.mend_over(Slot(slot), self.edge.len()).ok();
+            }
             log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
             log.extent.lock().unreadable.remove(slot..slot + 1);
         }
@@ -355,7 +365,7 @@ impl Appender {
         self.series.sync()?;
         self.write_tables(log)?;
         *log.synced.lock() = Some(self.edge.clone());
-        log.rows.sync()?;
+        log.rows.local.sync()?;
         log.tree.sync()?;
         let closed = self.series.manifest.state;
         let bytes = closed.bytes.saturating_add(self.series.last_size());

@@ -1,8 +1,8 @@
 //! The whole log: the prefix that this validator has retrieved and judged, and the tree over it.
 //!
 //! Entries are appended to a series, which alone is synced. A table leads from each slot to its leaf
-//! and frame; it and the [`tree`] stay for ever, also when old segments are [thinned](thin) into the
-//! archive. A slot that turns out damaged is never served. It is listed until its entry is fetched
+//! and frame; old segments are [thinned](thin) into the archive, and later [their rows](old_rows) and
+//! their part of the [`tree`] too. A slot that turns out damaged is never served. It is listed until its entry is fetched
 //! from peers, which is then appended like any other. A slot that cannot be read is listed too, until
 //! a read succeeds or a second copy is appended. Slots that the archive has kept through the loss of
 //! the disk are [adopted](adopt).
@@ -10,6 +10,7 @@
 mod adopt;
 mod append;
 mod entry;
+mod old_rows;
 mod read;
 mod row;
 mod state;
@@ -31,7 +32,7 @@ use tidelog_core::Slot;
 pub use self::entry::{Held, Judged, LogEntry};
 pub(crate) use self::{entry::Archived, state::Closed};
 use self::{
-    row::{Row, Rows, rows},
+    row::{Row, Rows},
     state::{Adoption, Appender},
     tree::{Edge, Tree},
 };
@@ -40,6 +41,7 @@ use crate::{
     archive::packs::Packs,
     disk::Files,
     format::{Location, Origin},
+    index::{Index, Kind, Surroundings},
     losses::{Loss, Losses},
     writer::Writer,
 };
@@ -79,7 +81,7 @@ pub struct WholeLog {
     losses: Arc<Losses>,
     /// Its first slot.
     start: Origin,
-    rows: Rows,
+    rows: Arc<Rows>,
     tree: Tree,
     extent: Mutex<Extent>,
     /// The edge over the slots that this process knows to be durable. It outlives a writer that fails.
@@ -99,13 +101,15 @@ impl WholeLog {
     fn new(files: &Files, settings: Settings, packs: Arc<Packs>, losses: Arc<Losses>) -> Self {
         let start = Origin::default();
         start.set(losses.look(|lost| lost.log_start.1.0));
+        let around = Surroundings { files, settings: &settings, packs: &packs, losses: &losses };
+        let rows = Arc::new(Index::new(Kind::Slots, around, start.clone()));
         Self {
+            tree: Tree::new(around, rows.clone(), start.clone()),
             files: files.clone(),
             settings,
             packs,
             losses,
-            rows: rows(files, start.clone()),
-            tree: Tree::new(files, start.clone()),
+            rows,
             start,
             extent: Mutex::default(),
             synced: Mutex::default(),
@@ -162,16 +166,26 @@ impl WholeLog {
         self.extent.lock().bytes
     }
 
+    /// The row of `slot`, which for an old one may wait for the archive.
     fn row(&self, slot: Slot) -> Result<Option<Row>> {
         let row = self.rows.get(slot.0)?;
         if row.is_none() && slot >= self.start() {
-            self.rows.report_damage();
+            self.rows.local.report_damage();
+        }
+        Ok(row)
+    }
+
+    /// The same, if that is on the disk.
+    fn local_row(&self, slot: Slot) -> Result<Option<Row>> {
+        let row = self.rows.local.get(slot.0)?;
+        if row.is_none() && slot >= self.indexed_from() {
+            self.rows.local.report_damage();
         }
         Ok(row)
     }
 
     fn is_local(&self, location: &Location) -> bool {
-        location.segment >= self.extent.lock().first_segment
+        location.is_from(self.extent.lock().first_segment)
     }
 
     fn is_listed(&self, slot: Slot) -> bool {

@@ -1,6 +1,6 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{ops::Range, sync::atomic::Ordering::Relaxed};
 
 use tidelog_core::{Chunk, Digest, Header, Leaf, Recoding, Slot};
 
@@ -33,7 +33,7 @@ impl WholeLog {
     /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time. This does not.
     pub fn needs_archive(&self, slot: Slot) -> bool {
         let is_local = |row: Row| self.is_local(&row.location);
-        self.has(slot) && self.row(slot).is_ok_and(|row| !row.is_some_and(is_local))
+        self.has(slot) && self.local_row(slot).is_ok_and(|row| !row.is_some_and(is_local))
     }
 
     fn find(&self, slot: Slot, row: Option<Row>) -> Result<Held> {
@@ -57,7 +57,7 @@ impl WholeLog {
         let new_row = Row::archived(&archived);
         if row.is_none() && !self.is_local(&new_row.location) {
             // If the repair cannot be written, the next reader asks the archive again.
-            self.rows.put(&[(slot.0, new_row)]).ok();
+            self.rows.local.put(&[(slot.0, new_row)]).ok();
             self.tree.mend_over(slot, self.len()).ok();
         }
         Ok(match archived {
@@ -137,24 +137,45 @@ impl WholeLog {
         if self.has_prefix(size) { self.tree.root(size) } else { Ok(None) }
     }
 
+    /// The same, unless that may take the archive.
+    pub fn root_at_hand(&self, size: Slot) -> Result<Option<Digest>> {
+        if size < self.indexed_from() { Ok(None) } else { self.root(size) }
+    }
+
     /// The path of `slot` in the tree over the first `size` slots, if the log is that long.
     pub fn path(&self, slot: Slot, size: Slot) -> Result<Option<Vec<Digest>>> {
         if slot < size && self.has_prefix(size) { self.tree.path(slot, size) } else { Ok(None) }
     }
 
-    /// Reads a slot, its row and its nodes only to detect damage, and says how many bytes that
-    /// took. The archive has a slower pace, and so a pass of its own.
-    pub(crate) fn scrub(&self, slot: Slot) -> Result<u64> {
-        if !self.has(slot) {
+    /// Reads what the disk has of the last of the slots that are `left`, only to detect damage, and
+    /// says how many bytes that took. The archive has a slower pace, and so a pass of its own.
+    pub(crate) fn scrub(&self, left: &mut Range<u64>) -> Result<u64> {
+        let Some(slot) = left.next_back().map(Slot).filter(|it| self.has(*it)) else {
             return Ok(0);
+        };
+        let is_indexed = slot >= self.indexed_from();
+        let held = match self.local_row(slot)? {
+            Some(row) if !self.is_local(&row.location) => None,
+            None if !is_indexed => {
+                return self.rows.local_end(slot.0).map(|it| left.end = it).and(Ok(0));
+            }
+            _ => self.read(slot)?,
+        };
+        if is_indexed {
+            self.tree.scrub(slot)?;
         }
-        let held = if self.archived_row(slot)?.is_some() { None } else { self.read(slot)? };
-        self.tree.scrub(slot)?;
         Ok(if let Some(Held::Whole(entry)) = held { entry.bytes.len() as u64 } else { 0 })
     }
 
     /// Like [`Self::scrub`], for a slot that has moved to the archive.
     pub(crate) fn scrub_archived(&self, slot: Slot) -> Result<u64> {
+        if self.has(slot) && slot < self.indexed_from() {
+            if self.row(slot)?.is_none() {
+                // That writes the row again, or lists the slot as lost.
+                self.read(slot)?;
+            }
+            self.tree.scrub(slot)?;
+        }
         let archived = self.archived(slot)?;
         let bytes = archived.as_ref().map_or(0, Draft::size_of);
         if let Some(Archived::Whole(entry)) = archived {
@@ -190,8 +211,9 @@ impl WholeLog {
     /// A bound on the slots that have moved to the archive. [`Self::thinned_below`] is none, since a
     /// lost manifest takes it back to zero.
     pub(crate) fn archived_below(&self) -> Slot {
+        let has_old_rows = self.indexed_from() > self.start();
         let extent = self.extent.lock();
-        if extent.first_segment > 0 { extent.len } else { Slot(0) }
+        if extent.first_segment > 0 || has_old_rows { extent.len } else { Slot(0) }
     }
 
     /// The row of `slot`, if it says that the slot has moved to the archive.

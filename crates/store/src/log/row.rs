@@ -4,10 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::Leaf;
 
 use super::entry::Archived;
-use crate::{
-    disk::Files,
-    format::{Location, Origin, Table},
-};
+use crate::{format::Location, index::Index};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Row {
@@ -22,7 +19,7 @@ pub(super) struct Row {
 }
 
 impl Row {
-    /// The row of a slot that only the archive has. It names the first segment that was deleted.
+    /// The row of a slot that only the archive has.
     pub fn archived(slot: &Archived) -> Self {
         let location = Location { segment: 0, offset: 0, size: 0 };
         let mended = slot.recoding().is_some();
@@ -32,11 +29,7 @@ impl Row {
 
 /// Wide enough for any slot below 2⁴² in any segment below 2²⁸, with its minute, since a batch has fewer than 2²¹ indices
 /// and a frame fewer than 2²⁸ bytes. A thousand slots a second stay below that for 139 years.
-pub(super) type Rows = Table<Row, 129>;
-
-pub(super) fn rows(files: &Files, origin: Origin) -> Rows {
-    Table::from_origin(files, "log/index", origin)
-}
+pub(super) type Rows = Index<Row, 129>;
 
 #[cfg(test)]
 mod tests {

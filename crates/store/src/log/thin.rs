@@ -118,7 +118,7 @@ impl WholeLog {
         while slot < len {
             match self.row(slot)? {
                 Some(row) if row.location.segment > segment && !row.repaired => break,
-                Some(row) if row.location.segment != segment => {}
+                Some(row) if row.location.segment != segment || !self.is_local(&row.location) => {}
                 _ if archived.contains_key(&slot) => {}
                 _ => drop(self.damaged(slot)),
             }

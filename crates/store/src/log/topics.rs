@@ -43,7 +43,8 @@ impl WholeLog {
     /// What `slot` lists under `topic`, with its proof, and how many bytes were read for it. This is `None` if it
     /// takes the whole entry: the batch has no outline, or is in the archive, or something is wrong with it.
     pub fn topic(&self, slot: Slot, topic: &[u8]) -> Option<(TopicSlot, usize)> {
-        let Row { leaf, location, .. } = (slot < self.len()).then(|| self.row(slot).ok()?)??;
+        let Row { leaf, location, .. } =
+            (slot < self.len()).then(|| self.local_row(slot).ok()?)??;
         let location = Some(location).filter(|it| self.is_local(it));
         read_topic((&self.files, FOLDER), &leaf, location, topic)
     }

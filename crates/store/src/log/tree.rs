@@ -7,20 +7,22 @@
 //! If the log [begins late](crate::late_start), so do the leaves. Such a tree proves nothing, and only keeps
 //! their hashes for recovery.
 
-use std::ops::Range;
+use std::{ops::Range, sync::Arc};
 
 use tidelog_core::{Digest, Slot, merkle};
 
-use super::row::{Rows, rows};
+use super::row::Rows;
 use crate::{
     Result,
-    disk::Files,
-    format::{Origin, Table},
+    format::Origin,
+    index::{Index, Kind, Surroundings},
+    losses::Losses,
 };
 
 pub(crate) struct Tree {
-    nodes: Table<Digest, 32>,
-    rows: Rows,
+    pub nodes: Index<Digest, 32>,
+    rows: Arc<Rows>,
+    losses: Arc<Losses>,
     /// The slot of the first leaf, and the number of the first node.
     origin: Origin,
 }
@@ -68,9 +70,9 @@ impl Edge {
 }
 
 impl Tree {
-    pub fn new(files: &Files, origin: Origin) -> Self {
-        let nodes = Table::from_origin(files, "log/tree", origin.clone());
-        Self { nodes, rows: rows(files, origin.clone()), origin }
+    pub(super) fn new(around: Surroundings, rows: Arc<Rows>, origin: Origin) -> Self {
+        let nodes = Index::new(Kind::Tree, around, origin.clone());
+        Self { nodes, rows, losses: around.losses.clone(), origin }
     }
 
     /// How many leaves come before that of `slot`.
@@ -78,7 +80,20 @@ impl Tree {
         slot.minus(self.origin.get()).0
     }
 
-    pub fn empty_edge(&self) -> Edge {
+    /// The edge over the slots whose nodes may have moved to the archive.
+    pub fn first_edge(&self) -> Edge {
+        let old = self.losses.look(|lost| lost.archived_rows.clone());
+        let len = self.leaf(Slot(old.ends[Kind::Slots as usize]));
+        Edge { len, peaks: if len > 0 { old.peaks } else { Vec::new() }, ..self.empty_edge() }
+    }
+
+    /// Where the nodes over the slots before `len` end, and the only ones that later slots need.
+    pub fn summary(&self, len: Slot) -> Result<Option<(u64, Vec<Digest>)>> {
+        let end = self.origin.get() + place(self.leaf(len) + 1, 0);
+        Ok(self.edge(len)?.map(|edge| (end, edge.peaks)))
+    }
+
+    fn empty_edge(&self) -> Edge {
         Edge { origin: self.origin.get(), len: 0, peaks: Vec::new(), unwritten: Vec::new() }
     }
 
@@ -90,7 +105,7 @@ impl Tree {
 
     /// Writes the nodes that `edge` has completed.
     pub fn write(&self, edge: &mut Edge) -> Result<()> {
-        self.nodes.put(&std::mem::take(&mut edge.unwritten))
+        self.nodes.local.put(&std::mem::take(&mut edge.unwritten))
     }
 
     /// Builds the tree again from the leaves of `len` slots, and reports a stored node that differs.
@@ -105,7 +120,7 @@ impl Tree {
             edge.push(hash);
             for (place, hash) in edge.unwritten.drain(..) {
                 if self.nodes.get(place)? != Some(hash) {
-                    self.nodes.report_damage();
+                    self.nodes.local.report_damage();
                 }
             }
         }
@@ -131,7 +146,7 @@ impl Tree {
     }
 
     pub fn sync(&self) -> Result<()> {
-        self.nodes.sync()
+        self.nodes.local.sync()
     }
 
     pub fn leaf_hash(&self, slot: Slot) -> Result<Option<Digest>> {
@@ -170,10 +185,17 @@ impl Tree {
 
     fn node(&self, end: u64, height: u32) -> Result<Option<Digest>> {
         let place = self.origin.get() + place(end, height);
+        if place < self.nodes.local_from() {
+            let first = self.first_edge();
+            let mut kept = peaks(0..first.len).zip(first.peaks);
+            if let Some((_, hash)) = kept.find(|(peak, _)| *peak == (end, height)) {
+                return Ok(Some(hash));
+            }
+        }
         if let Some(hash) = self.nodes.get(place)? {
             return Ok(Some(hash));
         }
-        self.nodes.report_damage();
+        self.nodes.local.report_damage();
         let hash = match height.checked_sub(1) {
             None => self.rows.get(self.origin.get() + end - 1)?.map(|row| row.leaf.hash()),
             Some(below) => {
@@ -183,7 +205,7 @@ impl Tree {
         };
         if let Some(hash) = hash {
             // If the repair cannot be written, the next reader computes it again.
-            self.nodes.put(&[(place, hash)]).ok();
+            self.nodes.local.put(&[(place, hash)]).ok();
         }
         Ok(hash)
     }

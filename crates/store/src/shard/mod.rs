@@ -61,7 +61,7 @@ impl ShardStore {
         let reserve = Reserve::give_up(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         losses.learn_sizes(&sizes);
-        let own_frames = own_frames(settings, None, losses.clone());
+        let own_frames = own_frames(settings, Arc::default(), losses.clone());
         let packs = Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?;
         let (local, remote) = (Local::open(&files, &settings)?, Remote::new(packs, key));
         let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());

@@ -319,6 +319,8 @@ impl Catalogue {
         self.losses.add(match link.section {
             Section::Log => Loss::Packs(link.span.clone()),
             Section::Spilled => Loss::Shares(link.span.clone()),
+            // The search has every folder listed again.
+            _ => Loss::Unknown,
         });
         self.losses.save()
     }

@@ -22,7 +22,8 @@ use crate::{
 
 /// A page is closed at about this size. The open one is uploaded with every root.
 const PAGE_BYTES: u64 = 48_000;
-/// How many volumes stay open. Repairs go to old volumes while new packs go to the newest.
+/// How many volumes of batches and chunks stay open, and how many of the other sections. Repairs go
+/// to old volumes while new packs go to the newest.
 const OPEN_VOLUMES: usize = 4;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -200,8 +201,13 @@ impl Tree {
 
     /// Moves the full pages and the idle volumes out of the root, into objects of their own.
     pub fn close_full(&mut self, nodes: &Nodes) -> Result<()> {
-        let idle = self.open.len().saturating_sub(OPEN_VOLUMES);
-        for mut volume in Vec::from_iter(self.open.drain(..idle)) {
+        let group = |it: &OpenVolume| usize::from(Section::OF_BATCHES.contains(&it.section));
+        let mut later = [0, 1].map(|it| self.open.iter().filter(|open| group(open) == it).count());
+        let is_idle = |volume: &mut OpenVolume| {
+            later[group(volume)] -= 1;
+            later[group(volume)] >= OPEN_VOLUMES
+        };
+        for mut volume in Vec::from_iter(self.open.extract_if(.., is_idle)) {
             volume.close_pages(nodes, true)?;
             self.closed.push(nodes.put(volume.section, Node::Volume(volume.pages))?);
         }

@@ -94,7 +94,7 @@ class Row {
       received: mbps(status.down_bits_per_s),
       behind: status.vote_only ? "–" : whole(Math.max(0, end - status.retrieved)),
       lag: status.vote_only ? "–" : seconds(status.lag_ms),
-      disk: bytes(status.chunk_store_bytes + status.whole_log_bytes + status.archive_bytes),
+      disk: bytes(status.chunk_store_bytes + status.whole_log_bytes + status.block_bytes + status.archive_bytes),
     };
     for (const [name, text] of Object.entries(cells)) $(`.${name}`, this.element).textContent = text;
     this.drawLink();

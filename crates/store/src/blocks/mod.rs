@@ -9,8 +9,17 @@
 //!
 //! A node that has missed a handover can be given false blocks by retired keys. So a block that contradicts a held
 //! one is never written. It stops the store for good, since all that was derived from those blocks is in doubt.
+//!
+//! Old blocks [move to the archive](archived), and a read of one may then wait for that.
 
-use std::{collections::BTreeSet, num::NonZeroUsize, ops::Range, sync::Arc};
+mod archived;
+
+use std::{
+    collections::BTreeSet,
+    num::NonZeroUsize,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::SeqCst},
+};
 
 use lru::LruCache;
 use parking_lot::Mutex;
@@ -18,10 +27,13 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Rules, Slot, Timestamp};
 
+use self::archived::Overflow;
 use crate::{
-    Error, Result, Settings,
+    ArchiveKey, Error, Result,
+    archive::packs::Packs,
     disk::Files,
-    format::{Draft, Location, Series, Table, note},
+    format::{Draft, Location, Origin, Series, note},
+    index::{Index, Kind, Surroundings},
     losses::{Loss, Losses},
     mending::mend_series,
     writer::Writer,
@@ -51,13 +63,25 @@ struct Row {
     end_slot: Slot,
 }
 
+/// How far a read may go.
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    /// It fails with [`Error::NotAtHand`] where it would need the archive.
+    Disk,
+    Archive,
+}
+
 /// The decided blocks. Block 0, which everybody can derive, need not be among them.
 pub struct Blocks {
     files: Files,
     segment_bytes: u64,
     genesis: Block,
     losses: Arc<Losses>,
-    rows: Table<Row, 28>,
+    rows: Index<Row, 28>,
+    packs: Arc<Packs>,
+    key: Option<ArchiveKey>,
+    budget: u64,
+    overflow: Overflow,
     held: Mutex<RangeSet<u64>>,
     /// All that were held since the start, or `None` before it. The manifest keeps even those that a read has
     /// found damaged, since it may have been the read that was bad. The list of losses has them fetched.
@@ -74,13 +98,19 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub(crate) fn new(files: &Files, settings: &Settings, losses: Arc<Losses>) -> Self {
+    pub(crate) fn new(
+        around @ Surroundings { files, settings, packs, losses }: Surroundings,
+    ) -> Self {
         Self {
             files: files.clone(),
-            segment_bytes: settings.segment_bytes.into(),
+            segment_bytes: settings.segment_bytes_within(Some(settings.block_budget)),
             genesis: FullBlock::genesis(settings.thresholds).block,
-            losses,
-            rows: Table::new(files, "blocks/index"),
+            losses: losses.clone(),
+            rows: Index::new(Kind::Blocks, around, Origin::default()),
+            packs: packs.clone(),
+            key: settings.archive_key,
+            budget: settings.block_budget,
+            overflow: Overflow::new(),
             held: Mutex::default(),
             synced: Mutex::default(),
             unreadable: Mutex::default(),
@@ -108,8 +138,9 @@ impl Blocks {
     fn is_contradicted(&self, block: &Block) -> bool {
         let held = |number: BlockNumber| {
             let is_held = number.0 > 0 && self.held.lock().contains(&number.0);
-            let Row { location, .. } = is_held.then(|| self.rows.get(number.0).ok()?)??;
-            let full = location.read::<FullBlock>(&self.files, FOLDER).ok()??;
+            let Row { location, .. } = is_held.then(|| self.rows.local.get(number.0).ok()?)??;
+            let read = || location.read::<FullBlock>(&self.files, FOLDER).ok()?;
+            let full = self.is_local(&location).then(read)??;
             (full.block.number == number).then_some(full.block)
         };
         let parent = block.number.minus(1);
@@ -133,7 +164,11 @@ impl Blocks {
     }
 
     pub(crate) fn lacks_segment(&self) -> Result<bool> {
-        self.writer.with(|| self.recover(), |series| series.lacks_segment())
+        self.write(|series| series.lacks_segment())
+    }
+
+    fn write<T>(&self, work: impl FnOnce(&mut Series<Numbers>) -> Result<T>) -> Result<T> {
+        self.writer.with(|| self.recover(), work)
     }
 
     /// Writes the index and the manifest anew from all segments.
@@ -147,7 +182,7 @@ impl Blocks {
         let needed = self.first_needed_at_start()..u64::MAX;
         let runs: Vec<_> = self.held.lock().overlapping(&needed).cloned().collect();
         for number in runs.into_iter().flat_map(|run| run.start.max(needed.start)..run.end) {
-            if self.row(number)?.is_none() {
+            if self.row(number, Reach::Disk)?.is_none() {
                 series = self.replay(true)?;
                 break;
             }
@@ -166,10 +201,14 @@ impl Blocks {
         let mut series = Series::<Numbers>::resume(&self.files, FOLDER, self.segment_bytes, doubt)?;
         let runs = series.manifest.state.iter().filter(|run| !run.is_empty());
         let mut held: RangeSet<u64> = runs.cloned().collect();
-        let indexed = self.rows.len()?;
-        let rows_were_lost = indexed < held.last().map_or(0, |range| range.end);
+        self.overflow.first_segment.store(series.manifest.first, SeqCst);
+        *self.overflow.bytes.lock() = None;
+        let (indexed, local_from) = (self.rows.local.len()?, self.rows.local_from());
+        let local = held.iter().map(|run| run.start.max(local_from)..run.end);
+        let rows_were_lost = indexed < held.last().map_or(0, |range| range.end)
+            || self.rows.local.lacks_piece_of(local)?;
         if rows_were_lost {
-            self.rows.report_damage();
+            self.rows.local.report_damage();
         }
         let from_scratch = everything || rows_were_lost || series.state_was_lost;
         let in_doubt = if from_scratch { std::mem::take(&mut held) } else { RangeSet::new() };
@@ -178,15 +217,23 @@ impl Blocks {
             let frames = Location::scan::<FullBlock>(&self.files, FOLDER, segment)?;
             let frames = frames.filter(|(_, full)| full.block.number.0 < BEYOND_ANY_BLOCK);
             let rows: Vec<_> = frames.map(|(location, full)| row(location, &full)).collect();
-            self.rows.put(&rows)?;
+            self.rows.local.put(&rows)?;
             held.extend(rows.iter().map(|(number, _)| *number..number + 1));
         }
         // A scan cannot get past a bad sector, but a row may still lead to a block beyond it.
         let unseen: Vec<_> = in_doubt.iter().flat_map(|run| held.gaps(run)).collect();
-        for number in unseen.into_iter().flat_map(|run| run.start..run.end.min(indexed)) {
-            let Some(Row { location, .. }) = self.rows.get(number)? else { continue };
-            let full = location.read::<FullBlock>(&self.files, FOLDER)?;
-            if full.is_some_and(|full| full.block.number.0 == number) {
+        // What the archive has lost shows when it is listed or read.
+        let archived = unseen.iter().map(|run| run.start..run.end.min(local_from));
+        held.extend(archived.filter(|run| !run.is_empty()));
+        let pieces = if unseen.is_empty() { BTreeSet::new() } else { self.rows.local.pieces()? };
+        let with_rows = pieces.iter().flat_map(|piece| self.rows.local.numbers_in(*piece));
+        for number in with_rows.filter(|it| *it >= local_from && in_doubt.contains(it)) {
+            if held.contains(&number) {
+                continue;
+            }
+            let Some(Row { location, .. }) = self.rows.local.get(number)? else { continue };
+            let read = || location.read::<FullBlock>(&self.files, FOLDER);
+            if !self.is_local(&location) || read()?.is_some_and(|it| it.block.number.0 == number) {
                 held.insert(number..number + 1);
             }
         }
@@ -234,14 +281,15 @@ impl Blocks {
             }
             self.publish(series, &mut rows)
         };
-        self.writer.with(|| self.recover(), work)
+        self.write(work)
     }
 
     /// A block is written again only to add the proof of its decision, or if it cannot be read.
     fn is_news(&self, full: &FullBlock) -> bool {
         let (number, has_proof) = (full.block.number, !full.decision.is_empty());
         // Bypasses the cache, since only a read of the disk takes a block off the unreadable ones.
-        match self.read(number) {
+        match self.read(number, Reach::Disk) {
+            Err(Error::NotAtHand) => self.losses.look(|lost| lost.blocks.contains(&number.0)),
             Ok(held) => held.is_none_or(|(held, _)| held.decision.is_empty() && has_proof),
             Err(_) => has_proof || number.0 < self.first_needed_at_start(),
         }
@@ -253,7 +301,15 @@ impl Blocks {
 
     fn publish(&self, series: &mut Series<Numbers>, rows: &mut Vec<(u64, Row)>) -> Result<()> {
         series.sync()?;
-        self.rows.put(rows)?;
+        self.rows.local.put(rows)?;
+        let added: u64 = rows.iter().map(|(_, row)| u64::from(row.location.size)).sum();
+        self.overflow.bytes.lock().iter_mut().for_each(|bytes| *bytes += added);
+        self.show(rows);
+        Ok(())
+    }
+
+    /// Lets readers have the blocks of these `rows`, which are written.
+    fn show(&self, rows: &mut Vec<(u64, Row)>) {
         for (number, _) in rows.drain(..) {
             self.cache.lock().pop(&BlockNumber(number));
             self.held.lock().insert(number..number + 1);
@@ -261,41 +317,76 @@ impl Blocks {
             self.unreadable.lock().remove(number..number + 1);
             self.losses.strike(|lost| lost.blocks.remove(number..number + 1));
         }
-        Ok(())
     }
 
-    fn roll(&self, series: &mut Series<Numbers>) -> Result<()> {
-        self.rows.sync()?;
+    /// Has the manifest name all held blocks at its next save. Their rows must be synced.
+    fn note_held(&self, series: &mut Series<Numbers>) {
         let mut held = self.held.lock().clone();
         held.extend(self.synced.lock().iter().flat_map(RangeSet::iter).cloned());
         series.manifest.state = held.into_iter().collect();
+    }
+
+    fn roll(&self, series: &mut Series<Numbers>) -> Result<()> {
+        self.rows.local.sync()?;
+        self.note_held(series);
         // Every reopening comes here while the newest blocks are lost, and must not leave a file each time.
         if series.last_size() == Draft::EMPTY { series.save() } else { series.roll() }
     }
 
-    /// The block of this number, if it is held.
+    /// The block of this number, if it is held. An old one may wait for the archive.
     pub fn get(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>> {
+        self.get_within(number, Reach::Archive)
+    }
+
+    fn get_within(&self, number: BlockNumber, reach: Reach) -> Result<Option<Arc<FullBlock>>> {
         if let Some(full) = self.cache.lock().get(&number) {
             return Ok(Some(full.clone()));
         }
-        let Some((full, _)) = self.read(number)? else { return Ok(None) };
+        let Some((full, _)) = self.read(number, reach)? else { return Ok(None) };
         self.cache.lock().put(number, full.clone());
         Ok(Some(full))
     }
 
-    /// Reads a block only to detect damage, and says how many bytes that took.
-    pub(crate) fn scrub(&self, number: BlockNumber) -> Result<u64> {
-        Ok(self.read(number)?.map_or(0, |(_, location)| location.size.into()))
+    /// Reads the last of the numbers that are `left` if that block is on the disk, only to detect
+    /// damage, and says how many bytes that took.
+    pub(crate) fn scrub(&self, left: &mut Range<u64>) -> Result<u64> {
+        let Some(number) = left.next_back() else { return Ok(0) };
+        match self.read(BlockNumber(number), Reach::Disk) {
+            Err(Error::NotAtHand) => {
+                self.rows.local_end(number).map(|end| left.end = end).and(Ok(0))
+            }
+            read => Ok(read?.map_or(0, |(_, location)| location.size.into())),
+        }
     }
 
-    fn read(&self, number: BlockNumber) -> Result<Option<(Arc<FullBlock>, Location)>> {
-        let Some(Row { location, .. }) = self.row(number.0)? else { return Ok(None) };
-        let full = location.read::<Arc<FullBlock>>(&self.files, FOLDER);
-        let full = full.inspect_err(|_| self.list_unreadable(number.0))?;
+    fn read(
+        &self,
+        number: BlockNumber,
+        reach: Reach,
+    ) -> Result<Option<(Arc<FullBlock>, Location)>> {
+        let Some(Row { location, .. }) = self.row(number.0, reach)? else { return Ok(None) };
+        let is_local = self.is_local(&location);
+        let full = match reach {
+            _ if is_local => {
+                let full = location.read::<Arc<FullBlock>>(&self.files, FOLDER);
+                full.inspect_err(|_| self.list_unreadable(number.0))?
+            }
+            Reach::Archive => self.archived_copy(number.0)?,
+            Reach::Disk => return Err(Error::NotAtHand),
+        };
         self.unreadable.lock().remove(number.0..number.0 + 1);
         let full = full.filter(|full| full.block.number == number);
         if full.is_none() {
-            location.report_damage(&self.files, FOLDER);
+            // It is not damaged if another thread has moved it meanwhile.
+            let has_moved = |row: Row| row.location != location && self.is_local(&row.location);
+            if is_local != self.is_local(&location)
+                || self.rows.local.get(number.0)?.is_some_and(has_moved)
+            {
+                return self.read(number, reach);
+            }
+            if is_local {
+                location.report_damage(&self.files, FOLDER);
+            }
             self.forget(number.0);
         } else {
             self.losses.strike(|lost| lost.blocks.remove(number.0..number.0 + 1));
@@ -349,8 +440,26 @@ impl Blocks {
         Ok(None)
     }
 
-    /// The block that gave out `slot`, if it is held.
+    /// The block that gave out `slot`, if it is held. An old one may wait for the archive.
     pub fn containing(&self, slot: Slot) -> Result<Option<Arc<FullBlock>>> {
+        self.containing_within(slot, Reach::Archive)
+    }
+
+    /// The same, if it can be read without the archive.
+    pub(crate) fn containing_on_disk(&self, slot: Slot) -> Option<Arc<FullBlock>> {
+        self.containing_within(slot, Reach::Disk).ok()?
+    }
+
+    /// A number below which no block has `slot`. If it can be, that is one from which all rows are on
+    /// the disk, so that the search for a recent slot needs no other.
+    fn lower_bound(&self, slot: Slot) -> Result<u64> {
+        let local_from = self.rows.local_from();
+        let first = self.first_held(local_from..u64::MAX).filter(|_| local_from > 0);
+        let row = first.map(|it| self.row(it, Reach::Disk)).transpose()?.flatten();
+        Ok(if row.is_some_and(|it| it.end_slot <= slot) { local_from } else { 0 })
+    }
+
+    fn containing_within(&self, slot: Slot, reach: Reach) -> Result<Option<Arc<FullBlock>>> {
         // Most callers go through the slots in order, and each step of the search is a read. So it
         // sets out from a cached block just before the slot if there is one, with strides that double.
         let (start, mut stride) = match self.last_cached_up_to(slot) {
@@ -358,7 +467,7 @@ impl Blocks {
             Some(full) if slot < full.block.end_slot().plus(NEARBY_SLOTS) => {
                 (full.block.number.next().0, 0)
             }
-            _ => (0, u64::MAX),
+            _ => (self.lower_bound(slot)?, u64::MAX),
         };
         // A binary search for the first block that ends after the slot, stepping over gaps.
         let mut unsearched = start..self.newest_number().map_or(0, |newest| newest.0 + 1);
@@ -371,7 +480,7 @@ impl Blocks {
                 unsearched.end = middle;
                 continue;
             };
-            match self.row(number)? {
+            match self.row(number, reach)? {
                 Some(row) if row.end_slot > slot => {
                     (unsearched.end, found) = (middle, Some(number))
                 }
@@ -380,7 +489,7 @@ impl Blocks {
             }
         }
         let Some(number) = found else { return Ok(None) };
-        Ok(self.get(BlockNumber(number))?.filter(|full| full.block.contains(slot)))
+        Ok(self.get_within(BlockNumber(number), reach)?.filter(|full| full.block.contains(slot)))
     }
 
     /// The newest block in the cache that begins no later than `slot`.
@@ -425,13 +534,19 @@ impl Blocks {
         self.held.lock().overlapping(&among).next().map(|range| range.start.max(among.start))
     }
 
-    fn row(&self, number: u64) -> Result<Option<Row>> {
+    fn row(&self, number: u64, reach: Reach) -> Result<Option<Row>> {
         if !self.held.lock().contains(&number) {
             return Ok(None);
         }
-        let row = self.rows.get(number)?;
+        let row = match reach {
+            Reach::Archive => self.rows.get(number)?,
+            Reach::Disk => self.rows.local.get(number)?,
+        };
+        if row.is_none() && reach == Reach::Disk && number < self.rows.local_from() {
+            return Err(Error::NotAtHand);
+        }
         if row.is_none() {
-            self.rows.report_damage();
+            self.rows.local.report_damage();
             self.forget(number);
         }
         Ok(row)

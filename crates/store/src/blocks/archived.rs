@@ -1,0 +1,354 @@
+//! Keeping the blocks within their budget, by moving their oldest segment to the archive (rule S11).
+//!
+//! The archive has them by their numbers, each with a tag. One that it loses is a gap like any
+//! other. The budget is soft: agreement goes on while the archive is down, and only backfilling waits.
+//!
+//! Ordering and retrieval must never wait for a bucket. They ask only for what is **at hand**, which
+//! leaves a **wish**, and ask again once maintenance has fetched that.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    num::NonZeroUsize,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
+    },
+};
+
+use bytes::Bytes;
+use lru::LruCache;
+use parking_lot::Mutex;
+use rangemap::RangeSet;
+use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, codec};
+
+use super::{Blocks, FOLDER, Reach, Row, row};
+use crate::{
+    Error, Result,
+    archive::{
+        catalogue::Entry,
+        name::{Section, slots_of_folder},
+        packs::Inventory,
+    },
+    format::{Draft, Location, PIECE_ROWS, segment_path},
+    index::Kind,
+    reserve::Reserve,
+};
+
+/// So many of the newest blocks stay on the disk whatever the budget: a start needs some of them,
+/// and so do parked batches.
+const ALWAYS_LOCAL: u64 = 256;
+/// A wish fetches the following blocks too, since most who ask go through the log in order.
+const FETCHED_AT_ONCE: u64 = 128;
+const FETCHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
+/// A further wish is dropped. Whoever had it asks again.
+const MOST_WISHES: usize = 8;
+const ADOPTED_AT_ONCE: u64 = 4096;
+/// What the tag of a block covers beside its bytes.
+const PURPOSE: &[u8] = b"block";
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Wish {
+    Number(BlockNumber),
+    Holding(Slot),
+}
+
+/// What the block store knows of its budget, and has fetched.
+pub(super) struct Overflow {
+    /// The segments below are in the archive.
+    pub first_segment: AtomicU32,
+    /// The size of the others, once they have been measured.
+    pub bytes: Mutex<Option<u64>>,
+    /// A smaller budget would only have the newest blocks go round and round.
+    least_bytes: AtomicU64,
+    /// The segment that is in the archive, and that there was no room to delete.
+    uploaded: Mutex<Option<u32>>,
+    wishes: Mutex<VecDeque<Wish>>,
+    fetched: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
+}
+
+impl Overflow {
+    pub fn new() -> Self {
+        let (first_segment, bytes, least_bytes, uploaded, wishes) = Default::default();
+        let fetched = LruCache::new(FETCHED_BLOCKS).into();
+        Self { first_segment, bytes, least_bytes, uploaded, wishes, fetched }
+    }
+
+    pub fn fetched(&self, wish: Wish) -> Option<Arc<FullBlock>> {
+        let mut fetched = self.fetched.lock();
+        let number = match wish {
+            Wish::Number(number) => number,
+            Wish::Holding(slot) => *fetched.iter().find(|(_, it)| it.block.contains(slot))?.0,
+        };
+        fetched.get(&number).cloned()
+    }
+}
+
+impl Blocks {
+    /// Like [`Self::get`], but it never waits for the archive. It fails with [`Error::NotAtHand`]
+    /// instead, and the block is fetched for the next call.
+    pub fn at_hand(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>> {
+        self.or_wish(self.get_within(number, Reach::Disk), Wish::Number(number))
+    }
+
+    /// The same for [`Self::containing`].
+    pub fn containing_at_hand(&self, slot: Slot) -> Result<Option<Arc<FullBlock>>> {
+        self.or_wish(self.containing_within(slot, Reach::Disk), Wish::Holding(slot))
+    }
+
+    fn or_wish(
+        &self,
+        on_disk: Result<Option<Arc<FullBlock>>>,
+        wish: Wish,
+    ) -> Result<Option<Arc<FullBlock>>> {
+        let Err(Error::NotAtHand) = on_disk else { return on_disk };
+        let fetched = self.overflow.fetched(wish);
+        // Whoever reads on in order then finds the next blocks fetched in time.
+        let ahead = |full: &FullBlock| {
+            let next = full.block.number.plus(FETCHED_AT_ONCE / 2);
+            let is_archived = next.0 < self.archived_end();
+            (is_archived && !self.overflow.fetched.lock().contains(&next)).then_some(next)
+        };
+        let wish = fetched.as_deref().map_or(Some(wish), |it| ahead(it).map(Wish::Number));
+        let mut wishes = self.overflow.wishes.lock();
+        if let Some(wish) = wish.filter(|it| wishes.len() < MOST_WISHES && !wishes.contains(it)) {
+            wishes.push_back(wish);
+        }
+        fetched.map(Some).ok_or(Error::NotAtHand)
+    }
+
+    /// Fetches what has been wished for. It does so once a step, which bounds what peers can make
+    /// it read.
+    pub(crate) fn grant_wishes(&self) -> Result<()> {
+        let wishes = std::mem::take(&mut *self.overflow.wishes.lock());
+        for wish in wishes.into_iter().filter(|it| self.overflow.fetched(*it).is_none()) {
+            let first = match wish {
+                Wish::Number(number) => Some(number),
+                Wish::Holding(slot) => self.containing(slot)?.map(|it| it.block.number),
+            };
+            for number in first.iter().flat_map(|it| it.0..it.plus(FETCHED_AT_ONCE).0) {
+                let Some((full, _)) = self.read(BlockNumber(number), Reach::Archive)? else {
+                    break;
+                };
+                self.overflow.fetched.lock().put(BlockNumber(number), full);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn is_local(&self, location: &Location) -> bool {
+        location.is_from(self.overflow.first_segment.load(SeqCst))
+    }
+
+    /// No block from this number on is in the archive. It waits for nothing.
+    pub(crate) fn archived_end(&self) -> u64 {
+        self.packs.catalogue.end(Section::Blocks).0.max(self.rows.local_from())
+    }
+
+    /// The copy of a block that this node has put in the archive.
+    pub(super) fn archived_copy(&self, number: u64) -> Result<Option<Arc<FullBlock>>> {
+        self.packs.find_map(Section::Blocks, Slot(number), |(bytes, tag): (Bytes, Digest)| {
+            let is_own = self.key?.has_made_over(&tag, PURPOSE, &bytes);
+            let full: Arc<FullBlock> = is_own.then(|| codec::decode(&bytes).ok())??;
+            (full.block.number.0 == number).then_some(full)
+        })
+    }
+
+    /// The size of the segments on the disk. It is zero until maintenance has measured them.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.overflow.bytes.lock().unwrap_or(0)
+    }
+
+    /// Whether they take more than so many quarters of the budget. Without a key none can leave.
+    fn exceeds(&self, quarters: u64) -> bool {
+        let budget = self.budget.max(self.overflow.least_bytes.load(SeqCst));
+        self.key.is_some() && self.bytes() > budget / 4 * quarters
+    }
+
+    /// Whether they are within their budget. If not, backfilling should wait for maintenance.
+    pub(crate) fn has_room(&self) -> bool {
+        !self.exceeds(4)
+    }
+
+    /// Blocks begin to leave at three quarters of the budget, so that backfilling seldom waits.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.exceeds(3)
+    }
+
+    fn always_local_from(&self) -> u64 {
+        self.newest_number().unwrap_or_default().minus(ALWAYS_LOCAL).0
+    }
+
+    fn measure(&self) -> Result<()> {
+        let segments = self.write(|it| Ok(it.manifest.first..=it.manifest.last))?;
+        let sizes = segments.map(|segment| self.files.size(&segment_path(FOLDER, segment)));
+        *self.overflow.bytes.lock() = Some(sizes.sum::<Result<u64>>()?);
+        Ok(())
+    }
+
+    /// Moves the oldest segment to the archive if the disk is crowded, and says whether it did.
+    pub(crate) fn move_oldest(&self, reserve: &Reserve) -> Result<bool> {
+        let mut uploaded = self.overflow.uploaded.lock();
+        if self.overflow.bytes.lock().is_none() {
+            self.measure()?;
+        }
+        // While the archive is down, the segment is not read again at every step.
+        let Some(key) = self.key.filter(|_| self.is_crowded() && self.packs.access.is_readable())
+        else {
+            return Ok(false);
+        };
+        let segment = self.write(|series| {
+            if series.manifest.first == series.manifest.last {
+                self.roll(series)?;
+            }
+            Ok(series.manifest.first)
+        })?;
+        let (path, local_from) = (segment_path(FOLDER, segment), self.always_local_from());
+        let size = self.files.size(&path)?;
+        let frames = Vec::from_iter(Location::scan::<FullBlock>(&self.files, FOLDER, segment)?);
+        let average = size.checked_div(frames.len() as u64).unwrap_or(0);
+        self.overflow.least_bytes.store(2 * ALWAYS_LOCAL * average, SeqCst);
+        if !self.is_crowded() {
+            return Ok(false);
+        }
+        if self.files.has_damage(&path) {
+            self.forget_missing(segment, &frames)?;
+        }
+        let (old, recent): (Vec<_>, Vec<_>) =
+            frames.into_iter().partition(|(_, full)| full.block.number.0 < local_from);
+        if *uploaded != Some(segment) {
+            let tagged = |(_, full): &(Location, FullBlock)| {
+                let bytes = codec::encode(full);
+                (Slot(full.block.number.0), (bytes.clone(), key.tag_over(PURPOSE, &bytes)))
+            };
+            self.packs.put_in(Section::Blocks, &BTreeMap::from_iter(old.iter().map(tagged)))?;
+            // Recent blocks may be old at the next try, and must then be put too.
+            *uploaded = recent.is_empty().then_some(segment);
+        }
+        reserve.lend_to(|| self.losses.save().and_then(|()| self.packs.catalogue.save()))?;
+        reserve.lend_to(|| self.delete_first(segment, &recent))?;
+        self.overflow.bytes.lock().iter_mut().for_each(|it| *it = it.saturating_sub(size));
+        Ok(true)
+    }
+
+    /// Lists as lost the blocks whose rows name the damaged `segment`, and that its `frames` lack.
+    fn forget_missing(&self, segment: u32, frames: &[(Location, FullBlock)]) -> Result<()> {
+        let numbers = frames.iter().map(|(_, full)| full.block.number);
+        let (found, table) =
+            (RangeSet::from_iter(numbers.map(|it| it.0..it.0 + 1)), &self.rows.local);
+        for piece in table.pieces()? {
+            let bytes = table.read_piece(piece)?;
+            for number in found.gaps(&table.numbers_in(piece)).flatten() {
+                let row = bytes.iter().find_map(|it| table.get_in(it, number));
+                if row
+                    .is_some_and(|it| it.location.segment == segment && self.is_local(&it.location))
+                {
+                    self.forget(number);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Deletes `segment` if it is still the oldest, once its `recent` blocks are written again.
+    fn delete_first(&self, segment: u32, recent: &[(Location, FullBlock)]) -> Result<()> {
+        self.write(|series| {
+            if series.manifest.first != segment || series.manifest.last == segment {
+                return Ok(());
+            }
+            let mut rows = Vec::new();
+            for (location, full) in recent {
+                // A later copy may have the proof of its decision.
+                let known = self.rows.local.get(full.block.number.0)?;
+                if known.is_none_or(|it| it.location == *location) {
+                    rows.push(row(series.push(full), full));
+                }
+            }
+            self.publish(series, &mut rows)?;
+            // The manifest must know of these blocks, whose frames no start will see.
+            self.rows.local.sync()?;
+            self.note_held(series);
+            self.overflow.first_segment.store(segment + 1, SeqCst);
+            series.delete_first()
+        })
+    }
+
+    /// Moves a piece of the index to the archive if all its blocks are there, and says whether to
+    /// call again.
+    pub(crate) fn move_rows(&self, reserve: &Reserve) -> Result<bool> {
+        let archived = self.packs.catalogue.end(Section::Blocks).0.min(self.always_local_from());
+        let end = archived / PIECE_ROWS * PIECE_ROWS;
+        self.losses.strike(|lost| lost.archived_rows.raise(Kind::Blocks as usize, end));
+        let as_archived = |row: Row| {
+            (!self.is_local(&row.location))
+                .then(|| Row { location: row.location.archived(), ..row })
+        };
+        self.rows.move_piece(reserve, self.overflow.first_segment.load(SeqCst), as_archived)
+    }
+
+    /// Closes the first gap from its end with blocks that the archive has kept through a loss on
+    /// the disk, and says whether to call again. They need be neither downloaded nor uploaded.
+    pub(crate) fn adopt(&self) -> Result<bool> {
+        let end = self.archived_end().min(self.always_local_from());
+        let Some(gap) = self.first_gap().filter(|gap| gap.end.0 <= end) else { return Ok(false) };
+        let Some(child) = self.get(gap.end)? else { return Ok(false) };
+        let (mut hash, mut rows) = (child.block.parent, Vec::new());
+        for number in (gap.start.max(gap.end.minus(ADOPTED_AT_ONCE)).0..gap.end.0).rev() {
+            let copy = self.archived_copy(number)?;
+            let Some(full) = copy.filter(|it| it.block.hash() == hash) else { break };
+            let location = Location { segment: 0, offset: 0, size: Draft::size_of(&full) as u32 };
+            rows.push(row(location, &full));
+            hash = full.block.parent;
+        }
+        if rows.is_empty() {
+            return Ok(false);
+        }
+        rows.reverse();
+        self.write(|series| {
+            self.rows.local.put(&rows)?;
+            self.rows.local.sync()?;
+            self.show(&mut rows);
+            self.note_held(series);
+            series.save().map(|()| true)
+        })
+    }
+
+    /// Reads the last of the numbers that are `left` if that block is in the archive, only to
+    /// detect damage, and says how many bytes that took.
+    pub(crate) fn scrub_archived(&self, left: &mut Range<u64>) -> Result<u64> {
+        let last_held = self.held.lock().overlapping(&*left).last().map_or(0, |run| run.end);
+        left.end = left.end.min(last_held);
+        let Some(number) = left.next_back() else { return Ok(0) };
+        if self.row(number, Reach::Archive)?.is_none_or(|row| self.is_local(&row.location)) {
+            return Ok(0);
+        }
+        Ok(self.read(BlockNumber(number), Reach::Archive)?.map_or(0, |(_, it)| it.size.into()))
+    }
+
+    /// Lists as lost the blocks that were moved to this `folder` of the archive, and are not there now.
+    pub(crate) fn survey(&self, folder: u64) -> Result<()> {
+        let all = slots_of_folder(folder);
+        let all = all.start..all.end.min(self.archived_end());
+        if all.is_empty() {
+            return Ok(());
+        }
+        let Inventory { present, missing } = self.packs.take_inventory(Section::Blocks, folder)?;
+        let exact = present.iter().filter(|it| it.is_exact());
+        let mut held = RangeSet::from_iter(exact.flat_map(|it| it.slots.runs()));
+        missing.iter().flat_map(|it| it.slots.runs()).for_each(|run| held.remove(run));
+        for mut run in held.gaps(&all) {
+            while !run.is_empty() {
+                self.scrub_archived(&mut run)?;
+            }
+        }
+        let is_lost = |run| self.losses.look(|lost| lost.blocks.overlaps(&run));
+        let is_made_up = |entry: &&Entry| !entry.slots.runs().any(is_lost);
+        let needless = Vec::from_iter(missing.iter().filter(is_made_up).map(|it| it.path));
+        self.packs.catalogue.strike(&needless)
+    }
+
+    /// Has the next reads go to the archive, which may have lost what the cache still holds.
+    pub(crate) fn forget_cached(&self) {
+        self.rows.forget_cached();
+    }
+}

@@ -1,0 +1,278 @@
+//! Blocks and indexes have budgets too, and what leaves the disk is still served (rule S11).
+
+use tidelog_core::{BlockNumber, Slot};
+use tidelog_store::{Disk, Error, Held, Maintenance, Retention, Settings, Store};
+
+use crate::{
+    history::{History, settings},
+    machine::Machine,
+};
+
+const BUDGET: u64 = 600_000;
+/// More than two pieces of the blocks' index, and four of the log's.
+const LONG: usize = 17_000;
+
+fn small_budgets() -> Settings {
+    let (log_budget, retention) = (Some(400_000), Retention::Whole);
+    Settings { block_budget: BUDGET, log_budget, retention, segment_bytes: 50_000, ..settings() }
+}
+
+fn tidy(store: &Store) {
+    while Maintenance::ALL.iter().fold(false, |more, kind| store.maintain(*kind).unwrap() | more) {}
+}
+
+/// Gives the store the blocks and the slots of `history` that it lacks at its end.
+fn follow(store: &Store, history: &History) {
+    let next = store.blocks().newest_number().unwrap_or_default().next().0 as usize;
+    for blocks in history.blocks[next..].chunks(200) {
+        store.blocks().backfill(blocks).unwrap();
+        let end = blocks[blocks.len() - 1].block.end_slot();
+        store.log().append(&history.entries(store.log().len().0..end.0)).unwrap();
+        tidy(store);
+    }
+}
+
+fn grown(blocks: usize) -> (Machine, History) {
+    let (machine, history) = (Machine::new(small_budgets()), History::of(blocks, 8));
+    follow(&machine.open(), &history);
+    (machine, history)
+}
+
+/// Does what retrieval would, until the store wants nothing more and gives the cue.
+fn restore(store: &Store, history: &History) -> usize {
+    let mut downloaded = 0;
+    for _ in 0..20_000 {
+        tidy(store);
+        if let Some(gap) = store.wanted_blocks().unwrap() {
+            let numbers = gap.start.max(gap.end.minus(200)).0 as usize..gap.end.0 as usize;
+            downloaded += numbers.len();
+            store.blocks().backfill(&history.blocks[numbers]).unwrap();
+        } else if let Some(run) = store.log().first_damaged() {
+            let run = run.start.0..run.end.0.min(run.start.0 + 500);
+            store.log().repair(&history.entries(run)).unwrap();
+        } else if let (len, end) = (store.log().len().0, history.slots.len() as u64)
+            && len < store.log().download_end().map_or(end, |it| it.0.min(end))
+        {
+            store.log().append(&history.entries(len..end.min(len + 500))).unwrap();
+        } else if let health = store.health()
+            && !(health.is_searching || health.is_in_first_pass)
+            && store.log().len().0 == history.slots.len() as u64
+        {
+            return downloaded;
+        }
+    }
+    panic!("it never ends: {:?}", store.health());
+}
+
+fn assert_serves_all(store: &Store, history: &History) {
+    for full in &history.blocks[1..] {
+        assert_eq!(store.blocks().get(full.block.number).unwrap().as_ref(), Some(full));
+    }
+    let size = history.slots.len() as u64;
+    let tree = history.tree(size);
+    assert_eq!(store.log().root(Slot(size)).unwrap(), Some(tree.root()));
+    for slot in (0..size).step_by(997).chain([size - 1]) {
+        let block = store.blocks().containing(Slot(slot)).unwrap().unwrap();
+        assert_eq!(block, history.blocks[slot as usize / 2 + 1]);
+        assert_eq!(store.log().read(Slot(slot)).unwrap(), Some(Held::Whole(history.entry(slot))));
+        let path = store.log().path(Slot(slot), Slot(size)).unwrap();
+        assert_eq!(path, Some(tree.path(slot as usize)));
+    }
+}
+
+fn remove_all(machine: &Machine, folder: &str) {
+    let files = machine.files_in(folder);
+    assert!(!files.is_empty(), "nothing is in {folder}");
+    files.iter().for_each(|path| machine.disk.remove(path).unwrap());
+}
+
+#[test]
+fn a_log_twice_as_old_takes_no_more_of_the_disk_and_is_served_whole() {
+    let (machine, history) = grown(2 * LONG);
+    // Each index has the piece that is written, and one that waits for its last segment.
+    assert!(machine.bytes_in("blocks/") < BUDGET + 2 * 8192 * 32);
+    assert!(machine.bytes_in("log/") < 400_000 + 2 * 8192 * 205);
+    let (calls, store) = (machine.archive.calls(), machine.open());
+    assert_eq!(machine.archive.calls(), calls, "a start has asked the archive");
+    assert_serves_all(&store, &history);
+    assert_eq!(store.health().damaged_files, [""; 0]);
+    drop(store);
+    assert!(machine.fsck().is_clean(), "{:?}", machine.fsck());
+}
+
+#[test]
+fn new_blocks_slots_and_proofs_need_no_archive() {
+    let (machine, mut history) = grown(LONG);
+    machine.archive.set_down(true);
+    let store = machine.open();
+    for _ in 0..2000 {
+        let batches = [history.disperse(0, 8), history.disperse(1, 8)];
+        history.order(&batches);
+    }
+    follow(&store, &history);
+    let size = history.slots.len() as u64;
+    let (tree, calls) = (history.tree(size), machine.archive.calls());
+    assert_eq!(store.log().root_at_hand(Slot(size)).unwrap(), Some(tree.root()));
+    let last = Slot(size - 1);
+    assert_eq!(store.log().path(last, Slot(size)).unwrap(), Some(tree.path(last.0 as usize)));
+    assert!(store.blocks().containing(Slot(size - 3000)).unwrap().is_some());
+    assert_eq!(machine.archive.calls(), calls);
+    // An old block is neither served nor given up.
+    assert!(store.blocks().get(BlockNumber(5)).is_err());
+    machine.archive.set_down(false);
+    assert_eq!(restore(&store, &history), 0);
+    assert!(store.health().block_bytes < BUDGET);
+    assert_serves_all(&store, &history);
+}
+
+#[test]
+fn whoever_must_not_wait_for_the_archive_gets_an_old_block_at_its_next_call() {
+    let (machine, history) = grown(LONG);
+    let (store, calls) = (machine.open(), machine.archive.calls());
+    assert!(matches!(store.blocks().at_hand(BlockNumber(9000)), Err(Error::NotAtHand)));
+    assert!(matches!(store.blocks().containing_at_hand(Slot(10)), Err(Error::NotAtHand)));
+    // Nor does a commit wait, if it brings an old block again.
+    store.blocks().backfill(&history.blocks[3..5]).unwrap();
+    assert_eq!(machine.archive.calls(), calls);
+    store.maintain(Maintenance::Blocks).unwrap();
+    assert_eq!(store.blocks().at_hand(BlockNumber(9000)).unwrap().unwrap(), history.blocks[9000]);
+    assert_eq!(store.blocks().containing_at_hand(Slot(10)).unwrap().unwrap(), history.blocks[6]);
+}
+
+#[test]
+fn the_newest_blocks_stay_on_the_disk_while_older_ones_are_backfilled_behind_them() {
+    let (machine, history) = (Machine::new(small_budgets()), History::of(3000, 8));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[3000..]).unwrap();
+    assert_eq!(restore(&store, &history), 2999);
+    assert!(machine.bytes_in("blocks/0") < BUDGET);
+    drop(store);
+    machine.archive.set_down(true);
+    let store = machine.open();
+    for full in &history.blocks[2800..] {
+        assert_eq!(store.blocks().at_hand(full.block.number).unwrap().as_ref(), Some(full));
+    }
+}
+
+#[test]
+fn whatever_the_archive_loses_is_restored_before_the_cue() {
+    let (whole, history) = grown(LONG);
+    for folder in ["archive/blocks/", "archive/index/", "archive/"] {
+        let machine = whole.snapshot();
+        remove_all(&machine, folder);
+        let store = machine.open();
+        restore(&store, &history);
+        if folder == "archive/index/" {
+            // No share rests on these, so they are made again as reads come to them.
+            (1..LONG as u64).for_each(|it| _ = store.blocks().get(BlockNumber(it)));
+            (0..2 * LONG as u64).for_each(|it| _ = store.log().read(Slot(it)));
+            assert_eq!(restore(&store, &history), 0, "the packs still have the blocks");
+        }
+        drop(store);
+        assert_serves_all(&machine.open(), &history);
+    }
+}
+
+#[test]
+fn whatever_the_disk_loses_no_archived_block_is_downloaded_again() {
+    let (whole, history) = grown(LONG);
+    for lost in ["blocks/manifest", "blocks/index", "log/manifest", "log/tree", "log/", "losses/"] {
+        let machine = whole.snapshot();
+        remove_all(&machine, lost);
+        if lost == "losses/" {
+            machine.disk.write("losses/list", 0, b"junk").unwrap();
+        }
+        let store = machine.open();
+        store.maintain(Maintenance::Blocks).unwrap();
+        while store.maintain(Maintenance::Blocks).unwrap() {}
+        assert_eq!(store.wanted_blocks().unwrap(), None, "without {lost}");
+        if lost == "losses/" {
+            // Ordering would take this over, and withdraw its votes.
+            assert!(store.chunk_losses() > 0);
+        }
+        assert_eq!(restore(&store, &history), 0, "without {lost}");
+        drop(store);
+        assert_serves_all(&machine.open(), &history);
+    }
+}
+
+#[test]
+fn blocks_and_rows_that_another_key_has_archived_are_not_believed() {
+    let (mut machine, _) = grown(LONG);
+    let other = tidelog_store::ArchiveKey::derive(&[8; 32], machine.settings.cluster);
+    machine.settings.archive_key = Some(other);
+    let store = machine.open();
+    // The row of the one is in the archive, and that of the other on the disk.
+    for number in [5, 8192 * 2 - 1, 8192 * 2 + 1].map(BlockNumber) {
+        let is_archived = store.blocks().at_hand(number).is_err();
+        assert!(is_archived || number.0 > 8192);
+        assert_eq!(store.blocks().get(number).unwrap().is_none(), is_archived);
+    }
+    assert_eq!(store.log().leaf(Slot(5)).unwrap(), None);
+    assert_eq!(store.wanted_blocks().unwrap(), Some(BlockNumber(5)..BlockNumber(6)));
+}
+
+#[test]
+fn the_indexes_of_an_earlier_release_leave_the_disk_from_their_single_files() {
+    let (mut machine, history) = (Machine::new(small_budgets()), History::of(LONG, 8));
+    machine.settings.block_budget = u64::MAX;
+    follow(&machine.open(), &history);
+    for (path, row_bytes) in [("blocks/index", 32), ("log/index", 133), ("log/tree", 36)] {
+        for piece in machine.files_in(&format!("{path}-pieces/")) {
+            let number: u64 = piece.rsplit('/').next().unwrap().parse().unwrap();
+            let bytes = machine.disk.read(&piece, 0, usize::MAX).unwrap();
+            machine.disk.write(path, number * 8192 * row_bytes, &bytes).unwrap();
+            machine.disk.remove(&piece).unwrap();
+        }
+    }
+    machine.settings = small_budgets();
+    let mut history = history;
+    let store = machine.open();
+    assert_serves_all(&store, &history);
+    for _ in 0..10_000 {
+        let batches = [history.disperse(0, 8), history.disperse(1, 8)];
+        history.order(&batches);
+    }
+    follow(&store, &history);
+    for path in ["blocks/index", "log/index", "log/tree"] {
+        assert!(machine.disk.size(path).is_err(), "{path} is still there");
+    }
+    assert_serves_all(&store, &history);
+    assert_eq!(store.health().damaged_files, [""; 0]);
+}
+
+#[test]
+fn a_power_cut_at_any_write_while_blocks_and_rows_leave_loses_nothing() {
+    let (mut before, history) = (Machine::new(small_budgets()), History::of(9400, 8));
+    // The first piece of each index is about to leave, with the segments that hold it back.
+    follow(&before.open(), &History::of(8000, 8));
+    before.settings.block_budget = u64::MAX;
+    follow(&before.open(), &history);
+    before.settings = small_budgets();
+    let changes = {
+        let machine = before.snapshot();
+        let (store, earlier) = (machine.open(), machine.disk.changes());
+        while store.maintain(Maintenance::Blocks).unwrap() {}
+        assert!(machine.disk.size("blocks/index").is_err());
+        assert_eq!(machine.files_in("log/index-pieces/0000000001"), [""; 0]);
+        machine.disk.changes() - earlier
+    };
+    for cut in 0..changes {
+        let machine = before.snapshot();
+        let store = machine.open();
+        machine.disk.cut_power_after(cut);
+        while store.maintain(Maintenance::Blocks).unwrap_or(false) {}
+        drop(store);
+        machine.disk.power_cut();
+        let store = machine.open();
+        while store.maintain(Maintenance::Blocks).unwrap() {}
+        for number in (1..=9400).step_by(37) {
+            let full = store.blocks().get(BlockNumber(number as u64)).unwrap();
+            assert_eq!(full.as_ref(), Some(&history.blocks[number]), "after {cut} changes");
+            let slot = 2 * number as u64 - 1;
+            assert_eq!(store.log().leaf(Slot(slot)).unwrap(), Some(history.entry(slot).leaf));
+            assert!(store.log().path(Slot(slot), Slot(18_800)).unwrap().is_some());
+        }
+        assert_eq!(store.health().damaged_files, [""; 0], "after {cut} changes");
+    }
+}
