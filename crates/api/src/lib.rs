@@ -8,6 +8,7 @@ mod fields;
 mod footprint;
 mod handovers;
 mod health;
+mod mirror_list;
 mod receipts;
 mod time;
 mod token;

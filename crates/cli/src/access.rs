@@ -15,7 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tidelog_client::{
-    Client, Credentials, Error, LOST_PROOF_ADVICE, MemberKeys, Options, ProofStore, Right,
+    Client, Credentials, Error, LOST_PROOF_ADVICE, MemberKeys, Offline, Options, ProofStore, Right,
     STALE_FILE_ADVICE, Via, has_left, mirror_number, nodes_called,
 };
 use tidelog_core::{Cluster, NodeId, ValidatorId};
@@ -229,6 +229,24 @@ impl Access {
             client.keep_up();
         }
         Ok(client)
+    }
+
+    /// A client of the offline mirror at the URL in `--via`, or else at this `address`.
+    pub fn offline_client(
+        &self,
+        cluster: &Cluster,
+        offline: Offline,
+        address: &str,
+        options: Options,
+    ) -> Result<Client> {
+        let url = self.via.clone().unwrap_or_else(|| format!("http://{address}"));
+        ensure!(
+            url.contains("://") && !url.contains('@'),
+            "with --offline, --via takes the URL of an offline mirror\nremedy: give that, as in http://{address}; TIDELOG_VIA counts as --via"
+        );
+        // A token is for some other node.
+        let access = Self { token_file: None, ..self.clone() };
+        access.connect(cluster, options.at_offline_mirror(url, offline))
     }
 
     async fn choose_client(

@@ -16,8 +16,10 @@ mod key_retention;
 mod mirror;
 mod mirror_choice;
 mod node;
+mod offline_choice;
 mod payer_key_choice;
 mod read;
+mod receipt;
 mod secrets;
 mod state;
 mod statement;
@@ -65,6 +67,8 @@ enum Command {
     Verify(verify::Args),
     /// Print verified entries of the log
     Read(read::Args),
+    /// Print the verified receipt of a position
+    Receipt(receipt::Args),
     /// Print all payments of a topic in a period, with the proof that none is missing
     Statement(statement::Args),
     /// Copy the log into PostgreSQL, with each payment once
@@ -129,11 +133,13 @@ fn run(command: Command) -> Result<()> {
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Node(args) => node::run(args),
         Command::Witness(args) => witness::run(args),
+        Command::Mirror(args) if args.offline => block_on(mirror::run_offline(args)),
         Command::Mirror(args) => mirror::run(args),
         Command::Gateway(args) => block_on_threads(gateway::workers(), gateway::run(args)),
         Command::Submit(args) => block_on(submit::run(args)),
         Command::Verify(args) => block_on(verify::run(args)),
         Command::Read(args) => unless_output_closed(block_on(read::run(args))),
+        Command::Receipt(args) => unless_output_closed(block_on(receipt::run(args))),
         Command::Statement(args) => unless_output_closed(block_on(statement::run(args))),
         Command::Status(args) => unless_output_closed(block_on(status::run(args))),
         Command::Export(args) => block_on(export::run(args)),

@@ -4,13 +4,14 @@ use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
 use serde_json::json;
-use tidelog_client::{Client, Options, Page, Read, Right, Select};
+use tidelog_client::{Client, Options, Page, Read, Select};
 use tidelog_core::{Envelope, Position, Slot, SlotKind, Timestamp, ValidatorId};
 use tidelog_verdict::lines::{in_json, print_entry, print_time, printable};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
+use crate::offline_choice::OfflineChoice;
 use crate::view_key_choice::ViewKeyChoice;
 
 #[derive(clap::Args)]
@@ -36,13 +37,13 @@ pub struct Args {
     /// Wait for more at the end
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
     // on for a reader that stays running. See journal/bug-followers-that-ended.md.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "offline")]
     follow: bool,
     /// Cover all that was saved before now, or fail
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
     // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
-    #[arg(long)]
+    #[arg(long, conflicts_with = "offline")]
     current: bool,
     /// Download only the payments of this topic, with proof that none is missing
     #[arg(long, value_name = "T", conflicts_with_all = ["copies", "mark_repeats"])]
@@ -69,6 +70,8 @@ pub struct Args {
     #[command(flatten)]
     mirrors: MirrorChoice,
     #[command(flatten)]
+    offline: OfflineChoice,
+    #[command(flatten)]
     view_keys: ViewKeyChoice,
 }
 
@@ -77,11 +80,8 @@ type End = Option<(ValidatorId, Slot)>;
 
 pub async fn run(args: Args) -> Result<()> {
     start_log(WARNINGS, false)?;
-    let cluster = args.access.load()?;
-    let options = Options { failover: args.access.node.is_none(), ..Options::default() };
-    let options = args.view_keys.apply([&*args.access.cluster], options)?;
-    let client =
-        args.mirrors.client(&args.access, &cluster, options, &[Right::Read], args.follow).await?;
+    let options = args.view_keys.apply([&*args.access.cluster], Options::default())?;
+    let client = args.offline.reader(&args.access, &args.mirrors, options, args.follow).await?;
     let end = if args.copies || args.mark_repeats.is_some() {
         read_copies(&client, &args).await?
     } else {

@@ -4,13 +4,14 @@ use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
 use anyhow::Result;
-use tidelog_client::{Error, Options, PeriodError, Right};
+use tidelog_client::{Error, Options, PeriodError};
 use tidelog_core::{Envelope, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use crate::access::{Access, with_remedy};
 use crate::daemon::{WARNINGS, start_log};
 use crate::mirror_choice::MirrorChoice;
+use crate::offline_choice::OfflineChoice;
 use crate::view_key_choice::ViewKeyChoice;
 
 /// How long it waits for the end of a period, and how often it asks meanwhile.
@@ -34,16 +35,18 @@ pub struct Args {
     #[command(flatten)]
     mirrors: MirrorChoice,
     #[command(flatten)]
+    offline: OfflineChoice,
+    #[command(flatten)]
     view_keys: ViewKeyChoice,
 }
 
-pub async fn run(Args { topic, since, until, access, mirrors, view_keys }: Args) -> Result<()> {
+pub async fn run(
+    Args { topic, since, until, access, mirrors, offline, view_keys }: Args,
+) -> Result<()> {
     start_log(WARNINGS, false)?;
     Envelope::check_topic(topic.as_bytes())?;
-    let cluster = access.load()?;
-    let options = Options { failover: access.node.is_none(), ..Options::default() };
-    let options = view_keys.apply([&*access.cluster], options)?;
-    let client = mirrors.client(&access, &cluster, options, &[Right::Read], false).await?;
+    let options = view_keys.apply([&*access.cluster], Options::default())?;
+    let client = offline.reader(&access, &mirrors, options, false).await?;
     let (deadline, mut has_waited) = (Instant::now() + LONGEST_WAIT, false);
     let mut statement = loop {
         match client.statement(topic.clone().into(), since..until).await {

@@ -18,6 +18,7 @@ use tidelog_core::{
 
 use crate::error::Lie;
 use crate::page::SlotContent;
+use crate::past::Past;
 use crate::routing::Run;
 use crate::saved::Evidence;
 
@@ -52,11 +53,13 @@ pub struct Auditor {
     verified: VecDeque<(Statement, Vec<Ack>)>,
     /// The last chain of a read, verified.
     chain: Option<ChainProof>,
+    /// What verifies the chains of a read in the place of `committee`, at an offline mirror.
+    pub past: Option<Past>,
 }
 
 impl Auditor {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, verified: VecDeque::new(), chain: None }
+        Self { committee, verified: VecDeque::new(), chain: None, past: None }
     }
 
     /// The epoch whose acks it takes.
@@ -112,7 +115,12 @@ impl Auditor {
     pub fn slot(&mut self, slot: Slot, proof: api::SlotProof) -> Result<SlotContent, Lie> {
         let SlotProof { chain, header, mut body } = proof.try_into()?;
         if let Some(mut chain) = chain {
-            self.acks(chain.verify_links()?, &mut chain.acks)?;
+            let statement = chain.verify_links()?;
+            let blocks = || Vec::from_iter(chain.links.iter().map(|it| it.block));
+            match &self.past {
+                Some(past) => past.verify_order(&blocks(), &chain.acks)?,
+                None => self.acks(statement, &mut chain.acks)?,
+            }
             self.chain = Some(chain);
         }
         let kind = self.chain.as_ref().and_then(|chain| chain.kind(slot, &header));
@@ -241,11 +249,14 @@ fn require_meanings(kind: SlotKind, time: SlotTime, claims: &[Claim]) -> Result<
 
 /// Verifies the answer to a request for the receipt of `position`.
 pub fn receipt(
-    committee: &Committee,
+    (committee, past): (&Committee, Option<Past>),
     position: Position,
     answer: api::Receipt,
 ) -> Result<Receipt, Lie> {
     let receipt = answer.at(position)?;
-    receipt.verify(committee)?;
+    match past {
+        Some(past) => past.verify_receipt(&receipt)?,
+        None => receipt.verify(committee)?,
+    }
     Ok(receipt)
 }

@@ -218,8 +218,12 @@ impl Client {
         let ask = |source, mut stub: Stub| async move {
             let (source, answer) = (numbered(source), stub.get_receipt(request).await);
             let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
-            audit::receipt(&*self.validators.epochs.committee()?, position, answer)
-                .map_err(|it| it.by(source))
+            audit::receipt(
+                (&*self.validators.epochs.committee()?, self.validators.past()),
+                position,
+                answer,
+            )
+            .map_err(|it| it.by(source))
         };
         first_answer(&self.validators, || self.validators.readers(first), ask).await
     }

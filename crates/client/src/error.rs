@@ -281,6 +281,8 @@ pub(crate) enum Lie {
     OtherPayers,
     #[error("it has misreported a batch, and is proven faulty")]
     Misreported,
+    #[error("it rests on retired keys")]
+    RetiredKeys(u64),
 }
 
 impl Lie {
@@ -289,6 +291,10 @@ impl Lie {
             Self::Proof(ProofError::OtherEpoch { named, known }) => {
                 Error::OtherEpoch { validator, named, known }
             }
+            Self::RetiredKeys(epoch) => Error::Setup(format!(
+                "this rests on the keys of epoch {epoch}, and whoever has collected the retired ones could have \
+                 forged it\nremedy: if you have kept that archive yourself, give --accept-retired-keys"
+            )),
             lie => Error::FalseAnswer { validator, reason: lie.to_string() },
         }
     }

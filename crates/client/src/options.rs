@@ -33,6 +33,15 @@ pub enum Via {
     Url(String),
 }
 
+/// How a client treats the proofs of an offline mirror, whose acks are of the epochs that made them (rule U9).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Offline {
+    /// Whether it takes the acks of an epoch of which more than f keys are retired.
+    // Gains the history of former members. Off because whoever has collected their keys can forge it. Turn it
+    // on for a copy that you have kept yourself. See journal/bug-retired-keys-forge-a-receipt.md.
+    pub accepts_retired_keys: bool,
+}
+
 /// How a [`Client`](crate::Client) behaves.
 #[derive(Clone)]
 pub struct Options {
@@ -54,6 +63,8 @@ pub struct Options {
     /// Whose attestations a verified read by topic relies on, in place of the listed `mirrors`. If neither has
     /// an `agree`, it relies on checkpoints.
     pub signers: Option<Signers>,
+    /// Set by [`Self::at_offline_mirror`].
+    pub offline: Option<Offline>,
     /// Which receipts to ask for.
     pub receipts: Receipts,
     /// Whether a pipeline goes on with page receipts once a validator refuses compact ones (rule U6).
@@ -100,6 +111,16 @@ pub struct Options {
     pub sealed: bool,
 }
 
+impl Options {
+    /// These options for a client that asks only the offline mirror at `url`. It can read, find times, and get
+    /// receipts and statements. A read by topic downloads its slots whole, and so relies on no signer.
+    #[must_use]
+    pub fn at_offline_mirror(self, url: String, offline: Offline) -> Self {
+        let (via, spares, offline) = (Some(Via::Url(url)), Some(Vec::new()), Some(offline));
+        Self { home: ValidatorId(0), failover: false, mirror: None, via, spares, offline, ..self }
+    }
+}
+
 impl Default for Options {
     fn default() -> Self {
         Self {
@@ -110,6 +131,7 @@ impl Default for Options {
             mirrors: Mirrors::default(),
             mirror: None,
             signers: None,
+            offline: None,
             receipts: Receipts::default(),
             falls_back_to_pages: false,
             credentials: Credentials::default(),

@@ -71,12 +71,14 @@ impl PageStream {
         let challenge = Bytes::copy_from_slice(&rand::random::<[u8; 32]>());
         let attested = vetting.is_some();
         let unjoined = attested && !validators.epochs.members().shards_of(source).is_empty();
+        let mut auditor = Auditor::new(validators.epochs.members().committee.clone());
+        auditor.past = validators.past();
         let stream = Self {
             validators: validators.clone(),
             source: numbered(source),
             stub,
             pages: None,
-            auditor: Auditor::new(validators.epochs.members().committee.clone()),
+            auditor,
             next: Slot(request.from),
             barrier: None,
             times: Vec::new(),

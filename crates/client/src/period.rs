@@ -14,6 +14,7 @@ use crate::audit::Auditor;
 use crate::connection::Stub;
 use crate::error::Lie;
 use crate::members::numbered;
+use crate::past::Past;
 use crate::race::first_answer;
 use crate::validators::Validators;
 use crate::{Error, PeriodError};
@@ -80,7 +81,7 @@ async fn search(
         let answer =
             stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES).find_time(request).await;
         let answer = answer.map_err(|status| Error::from_status(source, &status))?.into_inner();
-        verify(validators.epochs.committee()?, time, &challenge, answer)
+        verify((validators.epochs.committee()?, validators.past()), time, &challenge, answer)
             .map_err(|lie| lie.by(source))
     };
     let plan = || validators.plan_of_read(None, follows);
@@ -100,7 +101,7 @@ async fn search(
 
 /// The block of a slot before `time`, and that of the next slot if that has reached it.
 fn verify(
-    committee: Arc<Committee>,
+    (committee, past): (Arc<Committee>, Option<Past>),
     time: Timestamp,
     challenge: &[u8],
     mut answer: FoundTime,
@@ -110,6 +111,15 @@ fn verify(
         return (block.time() < Some(time)).then_some((block, None)).ok_or(Lie::Stale);
     }
     let proof = TimeProof::try_from(answer)?;
-    proof.verify(&*committee, time)?;
+    match past {
+        Some(past) => {
+            let mut epochs = Vec::new();
+            proof.verify_by(time, |block, acks| {
+                past.cluster.verify_order(&[*block], acks).map(|it| epochs.push(it))
+            })?;
+            epochs.into_iter().try_for_each(|epoch| past.require_trusted(epoch))?;
+        }
+        None => proof.verify(&*committee, time)?,
+    }
     Ok((proof.parent, Some(proof.block)))
 }

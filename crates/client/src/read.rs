@@ -99,7 +99,7 @@ pub struct Reader {
     race: Option<Race<'static, Served>>,
     /// Likewise, and unless the read rests on attestations.
     vetting: Option<Arc<Vetting>>,
-    /// Whether such a read is before the cut-over.
+    /// Whether such a read is before the cut-over, or at an offline mirror.
     reads_whole: bool,
     /// The epoch in which those two were started.
     epoch: u64,
@@ -127,7 +127,7 @@ impl Reader {
             repeats: read.mark_repeats.map(Repeats::new),
             race: None,
             vetting: None,
-            reads_whole: false,
+            reads_whole: validators.options.offline.is_some(),
             epoch: validators.epochs.newest(),
             failure: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
@@ -187,7 +187,7 @@ impl Reader {
     async fn receive_vetted(&mut self) -> Result<Option<Page>, Error> {
         let takes_signers =
             self.scope.topic.is_some() && self.read.verify && !self.scope.needs_checkpoints;
-        if takes_signers && self.vetting.is_none() {
+        if takes_signers && self.vetting.is_none() && self.validators.options.offline.is_none() {
             self.vetting = Vetting::start(&self.validators, self.next, self.scope.keeps_evidence)?;
         }
         let Some(vetting) = self.vetting.clone() else { return self.receive().await };
@@ -251,10 +251,11 @@ impl Reader {
             }
             let is_doubted = !race.is_oldest(source) && !self.read.follow && barrier.is_none();
             if let Some(topic) = self.scope.topic.as_ref().filter(|_| self.reads_whole) {
-                if page
-                    .slots
-                    .iter()
-                    .any(|it| matches!(it.kind, SlotKind::Plain | SlotKind::Counted(_)))
+                if validators.options.offline.is_none()
+                    && page
+                        .slots
+                        .iter()
+                        .any(|it| matches!(it.kind, SlotKind::Plain | SlotKind::Counted(_)))
                 {
                     (self.reads_whole, self.race) = (false, None);
                 }

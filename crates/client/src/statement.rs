@@ -6,15 +6,15 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
-use tidelog_api::{Member, Overview, ReadRequest, StatusRequest, present};
+use tidelog_api::{Page, ReadRequest, StatusRequest, present};
 use tidelog_core::{
-    Ack, Block, Cluster, Digest, Heading, MirrorList, Mirrors, NodeId, Position, Sealed, Signature,
-    Slot, SlotProof, StatedPayment, StatementChecker, StatementError, StatementLine, Timestamp,
-    Verifier, codec,
+    Ack, Block, Digest, Heading, MirrorList, Mirrors, Position, Sealed, Slot, SlotProof,
+    StatedPayment, StatementChecker, StatementError, StatementLine, Timestamp, codec,
 };
+use tonic::Streaming;
 
 use crate::audit::Auditor;
-use crate::connection::Stub;
+use crate::connection::{Stub, answered};
 use crate::cross_check::CrossCheck;
 use crate::error::Lie;
 use crate::members::numbered;
@@ -31,6 +31,8 @@ pub struct StatementWriter {
     /// The slot after those that it has given.
     next: Slot,
     cross_check: CrossCheck,
+    /// In the place of those, at an offline mirror: the lines that it has made from whole batches.
+    offline: Option<Streaming<Page>>,
     checker: StatementChecker,
     unsent: VecDeque<StatementLine>,
     /// How many handovers it has so far. It has them all, so that the founders' cluster file is enough to check it.
@@ -59,6 +61,7 @@ impl StatementWriter {
         // One slot on either side shows that the period is covered.
         let (from, end) = (Position { slot: start.slot()?.minus(1), index: 0 }, end.next());
         let mirrors = rely_on_listed_mirrors(&mut validators, until).await?;
+        let offline = offline_lines(&validators, topic.clone(), from.slot..end).await?;
         let cluster = (*validators.epochs.members().cluster).clone();
         let heading =
             Heading { cluster: cluster.committee.id(), topic: topic.clone(), since, until };
@@ -76,6 +79,7 @@ impl StatementWriter {
             )?,
             reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
             next: from.slot,
+            offline,
             cross_check: CrossCheck::new(&validators, topic, end),
             unsent: [StatementLine::Statement(heading)].into(),
             handovers: 0,
@@ -89,21 +93,45 @@ impl StatementWriter {
     /// The next line, or `None` once the statement is complete.
     pub async fn next(&mut self) -> Result<Option<StatementLine>, Error> {
         while self.unsent.is_empty() && self.checker.finish().is_err() {
-            let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
-            let slots = std::mem::replace(&mut self.next, page.next)..page.next;
-            if let Some(StatementLine::Attested { .. }) = page.evidence.as_deref() {
-                self.cross_check.confirm(&mut self.reader, slots, &page).await?;
-            }
+            let evidence = self.next_evidence().await?;
             let cluster = self.validators.epochs.members().cluster.clone();
             for handover in cluster.handovers().iter().skip(self.handovers) {
                 self.add(StatementLine::Handover(codec::encode(&**handover)))?;
                 self.handovers += 1;
             }
-            if let Some(line) = page.evidence {
-                self.add_page(*line).await?;
+            if let Some(line) = evidence {
+                self.add_page(line).await?;
             }
         }
         Ok(self.unsent.pop_front())
+    }
+
+    async fn next_evidence(&mut self) -> Result<Option<StatementLine>, Error> {
+        if let Some((lines, past)) = self.offline.as_mut().zip(self.validators.past()) {
+            let source = self.validators.home();
+            let page = answered(source, self.validators.options.timeout, lines.message()).await?;
+            let text = page.ok_or(StatementError::EarlyEnd)?.statement_line;
+            let line = serde_json::from_slice(&text).map_err(|_| StatementError::Misplaced)?;
+            let acks = match &line {
+                StatementLine::Attested { page, .. } => &page.acks[..],
+                StatementLine::Faulty { proof, .. } => {
+                    proof.chain.as_ref().map_or(&[][..], |it| &it.acks)
+                }
+                StatementLine::Mirrors(_) => &[],
+                _ => return Err(StatementError::Misplaced.into()),
+            };
+            acks.iter()
+                .take(1)
+                .try_for_each(|it| past.require_trusted(it.epoch))
+                .map_err(|it| it.by(source))?;
+            return Ok(Some(line));
+        }
+        let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
+        let slots = std::mem::replace(&mut self.next, page.next)..page.next;
+        if let Some(StatementLine::Attested { .. }) = page.evidence.as_deref() {
+            self.cross_check.confirm(&mut self.reader, slots, &page).await?;
+        }
+        Ok(page.evidence.map(|line| *line))
     }
 
     /// Closes its requests, whose untaken pages count against this client at their sources. It goes
@@ -131,7 +159,7 @@ impl StatementWriter {
         // Each round proves another key faulty, or fails.
         loop {
             let slot = match self.add(line.clone()) {
-                Err(StatementError::Disputed(slot)) => slot,
+                Err(StatementError::Disputed(slot)) if self.offline.is_none() => slot,
                 outcome => return self.disclose(&outcome?),
             };
             let proof = Box::new(whole_slot(&self.validators, slot).await?);
@@ -164,6 +192,22 @@ impl StatementWriter {
         }
         Ok(())
     }
+}
+
+/// Asks for the lines over these `slots`, if the client reads at an offline mirror.
+async fn offline_lines(
+    validators: &Validators,
+    topic: Bytes,
+    slots: Range<Slot>,
+) -> Result<Option<Streaming<Page>>, Error> {
+    if validators.options.offline.is_none() {
+        return Ok(None);
+    }
+    let (source, from, until) = (validators.home(), slots.start.0, slots.end.0);
+    let request =
+        ReadRequest { from, until, topic: Some(topic), proofs: true, ..ReadRequest::default() };
+    let mut stub = validators.stub(source).max_decoding_message_size(StatementLine::MAX_BYTES);
+    Ok(Some(answered(source, validators.options.timeout, stub.read(request)).await?.into_inner()))
 }
 
 /// The verified proof of all that `slot` holds.
@@ -202,7 +246,10 @@ async fn rely_on_listed_mirrors(
     until: Timestamp,
 ) -> Result<Option<MirrorList>, Error> {
     let members = validators.epochs.members();
-    if validators.options.signers.is_some() || matches!(members.findings, Ok(None)) {
+    if validators.options.signers.is_some()
+        || validators.options.offline.is_some()
+        || matches!(members.findings, Ok(None))
+    {
         return Ok(None);
     }
     let Some(list) = validators.within(0, mirror_list(validators, until)).await.transpose()? else {
@@ -233,7 +280,7 @@ async fn mirror_list(validators: &Validators, until: Timestamp) -> Result<Mirror
         let validator = numbered(source);
         let overview = stub.get_overview(StatusRequest {}).await;
         let overview = overview.map_err(|status| Error::from_status(validator, &status))?;
-        signed_mirrors(cluster, overview.get_ref(), until).ok_or_else(|| {
+        overview.get_ref().signed_mirrors(&*cluster.committee, until).ok_or_else(|| {
             let reason = "too few validators confirm who the mirrors are: see that they run and list the same mirrors";
             Error::Unavailable { validator, reason: reason.into() }
         })
@@ -242,25 +289,4 @@ async fn mirror_list(validators: &Validators, until: Timestamp) -> Result<Mirror
     let deadline = Some(validators.options.timeout);
     first_answer(validators, || Plan { retries: true, deadline, ..validators.readers(None) }, ask)
         .await
-}
-
-/// The mirrors in `overview`, which the cluster file may lack, if f + 1 founders have signed them at `until` or later.
-fn signed_mirrors(cluster: &Cluster, overview: &Overview, until: Timestamp) -> Option<MirrorList> {
-    let key = |it: &Member| {
-        Some((NodeId(it.id.try_into().ok()?), Digest(it.signing_key[..].try_into().ok()?)))
-    };
-    let listed = overview.mirrors.iter().filter(|_| overview.agree > 0);
-    let keys: Vec<_> = listed.take(Mirrors::MAX).map(key).collect::<Option<_>>()?;
-    let agree = overview.agree.try_into().ok()?;
-    let (founders, mut list) =
-        (&cluster.committee, MirrorList { keys, agree, ..MirrorList::default() });
-    founders.thresholds().validators().zip(&overview.members).find_map(|(signer, member)| {
-        let status = member.status.as_ref()?;
-        let time = Timestamp::try_from(status.mirrors_time_ms).ok()?;
-        let signature = Signature(status.mirrors_signature[..].try_into().ok()?);
-        if time >= until && founders.verify(signer, &list.statement_at(time), &signature) {
-            list.add(time, Ack { signer, signature, epoch: 0 });
-        }
-        (list.acks.len() > founders.thresholds().f).then(|| list.clone())
-    })
 }

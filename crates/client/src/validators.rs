@@ -16,6 +16,7 @@ use crate::epochs::Epochs;
 use crate::error::Lie;
 use crate::members::{no_validator, numbered};
 use crate::meter::Arrived;
+use crate::past::Past;
 use crate::ranking::Ranking;
 use crate::sources::{Plan, Role};
 use crate::{Error, Options, ViewKeys};
@@ -116,6 +117,12 @@ impl Validators {
     /// A clone whose connections carry no pages.
     pub fn beside_pages(&self) -> Self {
         Self { pool: Some(self.beside_pages.clone()), ..self.clone() }
+    }
+
+    /// Only for a client of an offline mirror: what verifies the acks of every epoch.
+    pub fn past(&self) -> Option<Past> {
+        let cluster = self.epochs.members().cluster.clone();
+        self.options.offline.map(|offline| Past { cluster, offline })
     }
 
     /// Fails for a source that a batch has proven faulty (rule X15).
@@ -243,6 +250,7 @@ impl Validators {
         let members = self.epochs.members();
         let is_chosen = |id: &NodeId| members.mirrors.get(id) == self.options.mirror.as_ref();
         let mut ids = members.read_at.clone();
+        ids.retain(|_| self.options.offline.is_none());
         ids.shuffle(&mut rand::rng());
         ids.sort_by_cached_key(|it| (!is_chosen(it), self.ranking.delay(*it)));
         let mut plan = self.voters();

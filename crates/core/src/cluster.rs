@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Addresses, Charter, Committee, Digest, Epoch, Handover, HandoverError, Member, Membership,
+    Ack, Block, verify_acks, Addresses, Charter, Committee, Digest, Epoch, Handover, HandoverError, Member, Membership,
     Mirrors, Node, NodeId, Operator, PartyLists, Payers, ProofError, Receipt, Seat, Sizes, Slot,
     Terms, Thresholds, ValidatorId, Verifier,
 };
@@ -105,6 +105,21 @@ impl Cluster {
             Some(end) if !receipt.ends_by(&end.proof.block) => Err(ProofError::BeyondEpoch(named)),
             _ => Ok(()),
         }
+    }
+
+    /// Checks `acks` of any known epoch on the last of `blocks`, and returns that epoch. It must not
+    /// have ended before any of the blocks.
+    pub fn verify_order(&self, blocks: &[Block], acks: &[Ack]) -> Result<u64, ProofError> {
+        let (named, known) = (acks.first().map_or(0, |it| it.epoch), self.epoch());
+        if named > known {
+            return Err(ProofError::OtherEpoch { named, known });
+        }
+        let charter = (named as usize).checked_sub(1).map(|at| &self.lineage.charters[at]);
+        let signers = charter.map_or(&self.committee, |it| it.signers());
+        verify_acks(&**signers, &Block::last_of_chain(blocks)?.statement(), acks)?;
+        let end = self.lineage.handovers.get(named as usize);
+        let is_within = end.is_none_or(|end| blocks.iter().all(|it| it.ends_by(&end.proof.block)));
+        is_within.then_some(named).ok_or(ProofError::BeyondEpoch(named))
     }
 
     /// Whether more than f signing keys of `epoch` are known to be retired. Nobody need guard those any more, and

@@ -24,6 +24,15 @@ pub struct TimeProof {
 impl TimeProof {
     /// Checks that the first slot of its block is the first with `time` or a later one.
     pub fn verify(&self, verifier: &dyn Verifier, time: Timestamp) -> Result<(), ProofError> {
+        self.verify_by(time, |block, acks| verify_acks(verifier, &block.statement(), acks))
+    }
+
+    /// The same, with a way to `verify` the acks on one block.
+    pub fn verify_by(
+        &self,
+        time: Timestamp,
+        mut verify: impl FnMut(&Block, &[Ack]) -> Result<(), ProofError>,
+    ) -> Result<(), ProofError> {
         let Self { parent, parent_acks, block, acks } = self;
         let are_neighbours = (parent.slot_count > 0 || parent.first_slot == Slot(0))
             && parent.end_slot() == block.first_slot
@@ -35,9 +44,9 @@ impl TimeProof {
             if parent_acks.is_empty() {
                 return Err(ProofError::BrokenChain);
             }
-            verify_acks(verifier, &parent.statement(), parent_acks)?;
+            verify(parent, parent_acks)?;
         }
-        verify_acks(verifier, &block.statement(), acks)
+        verify(block, acks)
     }
 
     /// Whether there is a slot before its block, whose time the acks on that block do not prove.

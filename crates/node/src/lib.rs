@@ -18,6 +18,7 @@ mod overview;
 mod payers;
 mod peers;
 pub mod port;
+mod proving;
 mod quota_use;
 pub mod reading;
 mod refusals;

@@ -31,6 +31,7 @@ use crate::found::{CharterFile, bind_mark, redeem_mark, remove_mark};
 use crate::ordering::{self, Environment, Inbound, Incarnation, Outlet};
 use crate::payers::{self, Binder};
 use crate::port::{Admission, Backend, Members, Port, connection_limit};
+use crate::proving::Prover;
 use crate::reading::{self, Reading, Shard};
 use crate::reload::Reloader;
 use crate::status::StatusBoard;
@@ -299,6 +300,15 @@ async fn serve(
             None => Box::new(retriever),
         })?);
     board.watch_stores(store.clone(), reading.reader());
+    let (me, its_port, its_store) = (config.me.node, port.clone(), store.clone());
+    let prover = Prover {
+        me,
+        epochs: epochs.clone(),
+        board: board.clone(),
+        port: its_port,
+        store: its_store,
+    };
+    clients.spawn(prover.run());
     epochs::start_with_stores(&epochs, &store, reading.inlet());
     tokio::spawn(vote_only::follow_charters(config.clone(), epochs.clone(), reading.reader()));
     if let Some((hand_over, setup)) = hooks.mesh.zip(setup(config, &epochs)) {

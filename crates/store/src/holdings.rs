@@ -3,7 +3,7 @@
 use tidelog_core::{Header, Slot};
 
 use crate::{
-    Blocks, Result, WholeLog,
+    Blocks, Proofs, Result, WholeLog,
     archive::packs::Packs,
     chunks::{Chunks, Stored},
     disk::Files,
@@ -18,6 +18,7 @@ pub(crate) struct Holdings<'a> {
     pub chunks: &'a Chunks,
     pub log: &'a WholeLog,
     pub packs: &'a Packs,
+    pub proofs: &'a Proofs,
 }
 
 impl Holdings<'_> {

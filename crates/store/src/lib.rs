@@ -24,6 +24,7 @@
 //! as it is.
 
 mod archive;
+mod archive_copy;
 mod archive_key;
 mod blocks;
 mod bookmark;
@@ -52,6 +53,7 @@ mod open;
 mod openings;
 mod owner;
 mod payers_pin;
+mod proofs;
 mod rebuild;
 mod record_log;
 mod reserve;
@@ -77,6 +79,7 @@ mod witness_list;
 mod writer;
 
 pub use archive::{Archive, BucketArchive, FolderArchive, NoteTrouble, packs::ArchivePlace};
+pub use archive_copy::{ArchiveCopy, Place};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;
@@ -93,6 +96,7 @@ pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use maintenance::Maintenance;
 pub use owner::Owner;
 pub use payers_pin::PayersPin;
+pub use proofs::{Proofs, ProvenBlock};
 pub use rebuild::rebuild;
 pub use record_log::RecordLog;
 pub use safety::journal::{Site, Witnessed};

@@ -83,6 +83,7 @@ impl Store {
                 let outcomes = [
                     blocks.grant_wishes().map(|()| false),
                     blocks.move_oldest(reserve),
+                    blocks.note_archived_end().map(|()| false),
                     blocks.adopt(),
                     blocks.move_rows(reserve),
                     self.log.move_rows(reserve),
@@ -113,6 +114,7 @@ impl Store {
                     self.keep_bookmark().ok();
                 }
                 let moved = unless_archive(self.log.thin(&self.reserve))?
+                    | unless_archive(self.log.copy_ahead())?
                     | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;
                 // Nothing rests on what the walk and the survey have changed, so a failure can wait.
                 self.packs.catalogue.publish().ok();

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tidelog_core::Slot;
 
 use crate::{
-    Archive, Disk, Found, Opening, Result, Store, WholeLog,
+    Archive, Disk, Found, Opening, Proofs, Result, Store, WholeLog,
     bookmark::{BookmarkFile, EVERYTHING},
     chunks::Chunks,
     disk::Files,
@@ -55,6 +55,7 @@ impl Store {
             losses,
             files,
             settings,
+            proofs: Proofs::new(packs.clone()),
             packs,
             scrub: Mutex::default(),
             bookmark_file: bookmark_file.into(),

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tidelog_core::{BlockNumber, Chunk, Digest, Header, Peer, Sizes, Slot, ValidatorId};
 
 use crate::{
-    ArchivePlace, Blocks, Commit, Error, Found, Health, OwnBatch, Result, Settings, WholeLog,
+    ArchivePlace, Blocks, Commit, Error, Found, Health, OwnBatch, Proofs, Result, Settings,
+    WholeLog,
     archive::{name::Section, packs::Packs},
     bookmark::{Bookmark, BookmarkFile},
     chunks::Chunks,
@@ -40,6 +41,7 @@ pub struct Store {
     pub(crate) blocks: Arc<Blocks>,
     pub(crate) log: WholeLog,
     pub(crate) packs: Arc<Packs>,
+    pub(crate) proofs: Proofs,
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) bookmark_file: Mutex<BookmarkFile>,
     /// What the scrub last said, since `status` must not wait for its step.
@@ -60,8 +62,8 @@ pub struct Store {
 
 impl Store {
     pub(crate) fn holdings(&self) -> Holdings<'_> {
-        let Self { files, losses, blocks, chunks, log, packs, .. } = self;
-        Holdings { files, losses, blocks, chunks, log, packs }
+        let Self { files, losses, blocks, chunks, log, packs, proofs, .. } = self;
+        Holdings { files, losses, blocks, chunks, log, packs, proofs }
     }
 
     /// Where the slots end that it has ever known to be ordered, unless its newest block is lost. Without its
@@ -203,6 +205,11 @@ impl Store {
     /// The decided blocks.
     pub fn blocks(&self) -> &Blocks {
         &self.blocks
+    }
+
+    /// The proofs in its archive. Only a mirror with a bucket keeps them.
+    pub fn proofs(&self) -> Option<&Proofs> {
+        self.log.copies_ahead().then_some(&self.proofs)
     }
 
     /// The retrieved prefix.

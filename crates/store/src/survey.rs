@@ -120,7 +120,8 @@ impl Survey {
 
 /// No later folder has to hold anything, in any section.
 pub(crate) fn last_folder(held: Holdings) -> Option<u64> {
-    let of_log = held.log.archived_below().0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
+    let end = held.log.archived_below().max(held.log.copied_end()).max(held.proofs.end());
+    let of_log = end.0.checked_sub(1).map(|last| last / FOLDER_SLOTS);
     of_log.max(held.packs.last_spilled_folder()).max(last_folder_of_blocks(held))
 }
 
@@ -168,11 +169,14 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
         listed.insert(log.thinned_below().minus(1).0 / FOLDER_SLOTS);
         listed.extend(packs.last_spilled_folder());
         listed.extend(last_folder_of_blocks(held));
+        listed.extend(log.copied_end().0.checked_sub(1).map(|last| last / FOLDER_SLOTS));
     }
     for folder in listed {
         log.survey(folder)?;
         held.survey_spilled(folder)?;
         held.blocks.survey(folder)?;
+        log.survey_copies(folder)?;
+        held.proofs.survey(folder, log.start())?;
     }
     let following = Some((next + 1).max(all.start)).filter(|it| *it < folders(held).end);
     let (stage, next) = match stage {

@@ -18,6 +18,7 @@ mod liars;
 mod manual;
 mod members;
 mod mirrors;
+mod old_blocks;
 mod old_disks;
 mod operators;
 mod outsiders;

@@ -18,6 +18,7 @@ use super::piece::{self, Contents};
 use super::taking_on::TakingOn;
 use super::tracker::Epochs;
 use crate::config::applicants;
+use crate::port::Port;
 use crate::reading::LogStores;
 use crate::status::StatusBoard;
 
@@ -27,7 +28,12 @@ const PROOF_BYTES_PER_S: f64 = 1e6;
 const READING_TIME: Duration = Duration::from_secs(2);
 
 /// Answers calls for ever, one at a time for each key.
-pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on: Arc<TakingOn>) {
+pub(super) async fn run(
+    epochs: Arc<Epochs>,
+    board: Arc<StatusBoard>,
+    taking_on: Arc<TakingOn>,
+    port: Arc<Port>,
+) {
     let mut turns = BTreeMap::<_, Arc<Mutex<()>>>::new();
     loop {
         let Call { key, question, answer } = epochs.mesh.calls().next().await;
@@ -35,7 +41,7 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
         let (Ok(turn), Ok(request)) = (turn, codec::decode(&question)) else { continue };
         let (known, epochs, board) = (epochs.known(), epochs.clone(), board.clone());
         let seconds_a_byte = known.listings.len() as f64 / PROOF_BYTES_PER_S;
-        let taking_on = taking_on.clone();
+        let (taking_on, port) = (taking_on.clone(), port.clone());
         tokio::spawn(async move {
             let caller = known.listing_of(&key).cloned();
             let leaver = caller.clone().filter(|it| known.may_hand_on(it));
@@ -52,6 +58,13 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
                 (Request::Head, Some(_)) => {
                     Answer::Head(taking_on.head(board.log_stores()?, &Batch::default()).await?)
                 }
+                (Request::Attestations(from), _)
+                    if known.mirrors.iter().any(|it| it.signing_key == key) =>
+                {
+                    let attest = tokio::time::timeout(READING_TIME, port.attestations(from));
+                    let (words, epoch) = attest.await.ok()??;
+                    Answer::Attestations(words, epoch)
+                }
                 (request, _) => spawn_blocking(move || match caller {
                     Some(caller) => decide(&epochs, &board, &known, &caller, request),
                     None => tell_applicant(&epochs, &known, &key, request),
@@ -61,6 +74,8 @@ pub(super) async fn run(epochs: Arc<Epochs>, board: Arc<StatusBoard>, taking_on:
             };
             let bytes = codec::encode(&decided);
             let charged = if matches!(decided, Answer::Proof(_)) { bytes.len() } else { 0 };
+            // A mirror asks again as soon as it has its answer.
+            let turn = (charged > 0).then_some(turn);
             _ = answer.send(bytes);
             tokio::time::sleep(Duration::from_secs_f64(charged as f64 * seconds_a_byte)).await;
             drop(turn);
@@ -138,7 +153,11 @@ fn decide(
             };
             batches.into_iter().map(was_ordered).collect::<Option<_>>().map(Answer::Ordered)
         }
-        Request::Retired | Request::SaveBy(..) | Request::Head | Request::Confirm(..) => None,
+        Request::Retired
+        | Request::SaveBy(..)
+        | Request::Head
+        | Request::Confirm(..)
+        | Request::Attestations(_) => None,
         Request::Shares(slots, bytes) => {
             let own = known.listing_of(known.own_key.verifying_key().as_bytes())?;
             let is_successor = known.role == Role::Leaver

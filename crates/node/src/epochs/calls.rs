@@ -9,12 +9,16 @@ use std::sync::Arc;
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
-use tidelog_core::{BlockNumber, Charter, Chunk, Digest, Handover, Slot, Tip, ValidatorId, codec};
+use tidelog_core::{
+    Attestation, BlockNumber, Charter, Chunk, Digest, Handover, NodeId, Slot, Tip, ValidatorId,
+    codec,
+};
 use tidelog_net::CALL_TIME;
 
 use super::known::Listing;
 use super::piece::Contents;
 use super::tracker::Epochs;
+use crate::port::MOST_ATTESTATIONS;
 
 /// As many as fit in one question.
 pub(super) const MOST_SLOTS: usize = 1500;
@@ -46,6 +50,8 @@ pub(super) enum Request {
     Head,
     /// I have left. Have this piece of a batch that I had accepted ordered, by that block or never.
     SaveBy(BlockNumber, Bytes),
+    /// I am a mirror like you. Attest to the blocks from the one that holds this slot on (rule U9).
+    Attestations(Slot),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +83,22 @@ pub(super) enum Answer {
     Head(BlockNumber),
     /// I could not have your piece ordered.
     NotSaved,
+    /// One for each block that has a slot, and the epoch in which they are signed.
+    Attestations(Vec<Attestation>, u64),
+}
+
+/// What the mirror `node` says that it attests to, from the block that holds the slot `from` on, and in which epoch.
+pub(crate) async fn attestations_of(
+    epochs: &Epochs,
+    node: NodeId,
+    from: Slot,
+) -> Option<(Vec<Attestation>, u64)> {
+    let known = epochs.known();
+    let callee = known.present().find(|it| it.node.id == node)?;
+    match call(epochs, &known.own_key, callee, &Request::Attestations(from)).await.ok()?.1 {
+        Answer::Attestations(words, epoch) => Some((words, epoch)),
+        _ => None,
+    }
 }
 
 /// Calls the address of `callee` with the key `own`. Returns the answer, and the key of whoever gave it.
@@ -102,6 +124,9 @@ pub(super) async fn call_without_limit(
             Charter::most_bytes(epochs.known().cluster.thresholds().most_seats_next()) + PROOF_BYTES
         }
         Request::Shares(_, bytes) => *bytes as usize + LAST_CHUNK_BYTES,
+        Request::Attestations(_) => {
+            SHORT_ANSWER_BYTES + MOST_ATTESTATIONS as usize * (8 + size_of::<Attestation>())
+        }
         _ => SHORT_ANSWER_BYTES,
     };
     let (key, answer) =

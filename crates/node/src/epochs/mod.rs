@@ -25,6 +25,7 @@ mod taking_on;
 mod tasks;
 mod tracker;
 
+pub(crate) use calls::attestations_of;
 pub(crate) use handing_on::hand_on;
 pub(crate) use known::{Known, Role};
 pub(crate) use tasks::{start, start_with_stores};

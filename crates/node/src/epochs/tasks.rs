@@ -15,7 +15,7 @@ use crate::status::StatusBoard;
 /// Those that need no store. A newcomer runs only these while it waits.
 pub(crate) fn start(epochs: &Arc<Epochs>, board: &Arc<StatusBoard>, port: &Arc<Port>) {
     let taking_on = Arc::new(TakingOn::new(epochs.config.clone(), port.clone()));
-    tokio::spawn(answering::run(epochs.clone(), board.clone(), taking_on));
+    tokio::spawn(answering::run(epochs.clone(), board.clone(), taking_on, port.clone()));
     tokio::spawn(asking::run(epochs.clone(), board.clone()));
     tokio::spawn(files::run(epochs.clone(), board.clone()));
     tokio::spawn(log_membership(epochs.clone()));

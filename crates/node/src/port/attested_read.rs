@@ -16,10 +16,10 @@ use super::order_proofs::Wanted;
 use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
-use super::storage::{off_runtime, wait_until_retrieved};
+use super::storage::wait_until_retrieved;
 
 /// The most attestations in one page.
-const PAGE_BLOCKS: u64 = 256;
+pub const PAGE_BLOCKS: u64 = 256;
 /// An unjoined page ends with the batch that takes its batches past this size, since the topic may fill them.
 const UNJOINED_BYTES: usize = 16 << 20;
 
@@ -33,7 +33,7 @@ pub async fn attestations(
     let first = services.order.block(from).await?;
     let retrieved = wait_until_retrieved(&services.log, first.end_slot().minus(1)).await?;
     let (store, (epoch, attester)) = (services.order.store.clone(), services.epochs.attester()?);
-    let work = move || {
+    let work = move |_: &_| {
         let next = |block: &Block| Some(store.blocks().get(block.number.next()).ok()??.block);
         let blocks = std::iter::successors(Some(first), next)
             .take_while(|block| block.first_slot < retrieved && block.end_slot() <= retrieved)
@@ -41,7 +41,7 @@ pub async fn attestations(
         let attest = |block| Some(attester.attest(&block, attested_tree(&store, &block)?.root()));
         Vec::from_iter(blocks.take(limit.min(PAGE_BLOCKS) as usize).map_while(attest))
     };
-    Some((off_runtime(work).await?, epoch))
+    Some((services.log.on_index(from, work).await?, epoch))
         .filter(|it| !it.0.is_empty())
         .ok_or_else(|| unreadable(from))
 }
@@ -99,7 +99,8 @@ impl ProvenBlocks {
             let own = proofs.by_ref().take((block.end_slot().0 - first.0) as usize);
             BlockPart::new((&link, &attested_tree(&store, &block)?), first, &topic, own)
         };
-        let parts: Option<_> = off_runtime(move || touched.into_iter().map(part).collect()).await?;
+        let parts: Option<_> =
+            services.log.on_index(start, move |_| touched.into_iter().map(part).collect()).await?;
         let parts = parts.ok_or_else(|| unreadable(start))?;
         let unsent = self.unsent.take().map(|acks| (self.blocks.clone(), acks));
         let (blocks, acks) = unsent.unwrap_or_default();

@@ -40,10 +40,15 @@ async fn prove(
     time: Timestamp,
 ) -> Result<Option<TimeProof>, Rejection> {
     let store = services.order.store.clone();
-    let search = move || search(&store, time);
+    let is_recent = move || {
+        let oldest = store.blocks().containing_at_hand(store.blocks().archived_below());
+        oldest.is_ok_and(|it| it.is_some_and(|it| it.block.time() < Some(time)))
+    };
+    let from = if off_runtime(is_recent).await? { Slot(u64::MAX) } else { Slot(0) };
+    let search = services.log.on_index(from, move |stores| search(stores.store(), time));
     let lacking =
         || Rejection::Unavailable(format!("this {} lacks the blocks of {time}", services.role()));
-    let Some((proof, newest)) = off_runtime(search).await?.ok_or_else(lacking)? else {
+    let Some((proof, newest)) = search.await?.ok_or_else(lacking)? else {
         return Ok(None);
     };
     let late =

@@ -30,6 +30,7 @@ mod http;
 mod member_metrics;
 mod members;
 mod metrics;
+pub mod offline;
 mod order_acks;
 mod order_proofs;
 mod permit;
@@ -53,6 +54,7 @@ mod topic_read;
 mod unproven;
 
 pub use self::access::{Admission, connection_limit};
+pub(crate) use self::attested_read::PAGE_BLOCKS as MOST_ATTESTATIONS;
 pub use self::attesting_key::AttestingKey;
 pub use self::config::{ClientEntry, PortConfig, Right};
 pub use self::error::PortError;

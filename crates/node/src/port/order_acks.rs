@@ -8,6 +8,7 @@ use std::num::NonZero;
 use std::time::Duration;
 
 use clru::CLruCache;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidelog_core::{Ack, Block, BlockNumber, OrderProof};
 use tidelog_protocol::Input;
@@ -67,6 +68,16 @@ impl OrderAcks {
         newest: BlockNumber,
         permit: &Permit,
     ) -> Result<Vec<Ack>, Rejection> {
+        self.wait_for(block, is_old(block, newest), Some(permit)).await
+    }
+
+    /// The same for a client with a `permit`, or else for the node itself. A block that `is_old` takes a turn.
+    pub async fn wait_for(
+        &self,
+        block: &Block,
+        is_old: bool,
+        permit: Option<&Permit>,
+    ) -> Result<Vec<Ack>, Rejection> {
         let mut learned = self.learned.subscribe();
         loop {
             self.epochs.require_member()?;
@@ -74,7 +85,7 @@ impl OrderAcks {
                 return Ok(acks);
             }
             if self.must_ask(block.number) {
-                self.ask(block, newest, permit).await?;
+                self.ask(block, is_old, permit).await?;
             }
             let _ = timeout(ASK_AGAIN, learned.changed()).await;
         }
@@ -96,11 +107,11 @@ impl OrderAcks {
     async fn ask(
         &self,
         block: &Block,
-        newest: BlockNumber,
-        permit: &Permit,
+        is_old: bool,
+        permit: Option<&Permit>,
     ) -> Result<(), Rejection> {
-        if is_old(block, newest) {
-            let _turn = permit.turn().await;
+        if is_old {
+            let _turn = OptionFuture::from(permit.map(Permit::turn)).await;
             if !self.must_ask(block.number) {
                 return Ok(());
             }

@@ -12,7 +12,7 @@ use tidelog_store::Store;
 use super::order_acks::OrderAcks;
 use super::permit::Permit;
 use super::rejection::Rejection;
-use super::storage::off_runtime;
+use crate::reading::Reader;
 
 /// A chain ends with the block that takes it to this many blocks or slots.
 const CHAIN_BLOCKS: usize = 256;
@@ -35,6 +35,7 @@ pub struct Wanted {
 
 /// The two ends of a chain, with the acks on the last. It takes little memory while a read waits.
 pub struct Span {
+    from: Slot,
     first: BlockNumber,
     last: Block,
     acks: Vec<Ack>,
@@ -50,12 +51,13 @@ impl Span {
 pub struct OrderProofs {
     pub store: Arc<Store>,
     pub acks: Arc<OrderAcks>,
+    pub log: Reader,
 }
 
 impl OrderProofs {
     /// The proof of the header at one ordered slot.
     pub async fn slot(&self, slot: Slot, permit: &Permit) -> Result<OrderProof, Rejection> {
-        let (full, newest) = self.find(move |store| block_of(store, slot)).await?;
+        let (full, newest) = self.find(slot, move |store| block_of(store, slot)).await?;
         let acks = self.acks.on(&full.block, newest, permit).await?;
         full.prove(slot, acks).ok_or_else(Rejection::away)
     }
@@ -66,7 +68,7 @@ impl OrderProofs {
         slot: Slot,
         permit: &Permit,
     ) -> Result<OrderProof, Rejection> {
-        let (full, newest) = self.find(move |store| block_of(store, slot)).await?;
+        let (full, newest) = self.find(slot, move |store| block_of(store, slot)).await?;
         let is_spared = self.acks.are_scarce(&full.block, newest);
         let acks =
             if is_spared { Vec::new() } else { self.acks.on(&full.block, newest, permit).await? };
@@ -79,15 +81,21 @@ impl OrderProofs {
         slot: Slot,
         permit: &Permit,
     ) -> Result<(Vec<Block>, Vec<Ack>), Rejection> {
-        let (blocks, newest) = self.find(move |store| descendants(store, slot)).await?;
+        let (blocks, newest) = self.find(slot, move |store| descendants(store, slot)).await?;
         let acks = self.acks.on(&blocks[blocks.len() - 1], newest, permit).await?;
         Ok((blocks, acks))
     }
 
     /// Chooses the next chain of a read, and waits for its acks.
     pub async fn span(&self, wanted: Wanted, permit: &Permit) -> Result<Span, Rejection> {
-        let (first, last, newest) = self.find(move |store| plan(store, wanted)).await?;
-        Ok(Span { first, last, acks: self.acks.on(&last, newest, permit).await? })
+        let (first, last, newest) =
+            self.find(wanted.from, move |store| plan(store, wanted)).await?;
+        Ok(Span {
+            from: wanted.from,
+            first,
+            last,
+            acks: self.acks.on(&last, newest, permit).await?,
+        })
     }
 
     pub async fn chain(&self, span: Span) -> Result<ChainProof, Rejection> {
@@ -101,10 +109,10 @@ impl OrderProofs {
         span: Span,
         part: fn(&FullBlock) -> T,
     ) -> Result<(Vec<T>, Vec<Ack>), Rejection> {
-        let (store, Span { first, last, acks }) = (self.store.clone(), span);
+        let (store, Span { from, first, last, acks }) = (self.store.clone(), span);
         let part = move |number| block(&store, BlockNumber(number)).map(|it| part(&it));
         let parts: Option<_> =
-            off_runtime(move || (first.0..=last.number.0).map(part).collect()).await?;
+            self.log.on_index(from, move |_| (first.0..=last.number.0).map(part).collect()).await?;
         let lost = || Rejection::Unavailable("a block cannot be read here just now".into());
         Ok((parts.ok_or_else(lost)?, acks))
     }
@@ -112,7 +120,9 @@ impl OrderProofs {
     /// Refuses a slot whose block this mirror lacks and will never fetch, since its log begins later (rule U3).
     pub async fn require_kept(&self, slot: Slot) -> Result<(), Rejection> {
         let first = self.store.first_slot();
-        if slot < first && self.find(move |store| Some(block_of(store, slot).is_none())).await? {
+        if slot < first
+            && self.find(slot, move |store| Some(block_of(store, slot).is_none())).await?
+        {
             return Err(Rejection::BeforeFirstSlot(first));
         }
         Ok(())
@@ -120,16 +130,16 @@ impl OrderProofs {
 
     /// The block of an ordered slot.
     pub async fn block(&self, slot: Slot) -> Result<Block, Rejection> {
-        self.find(move |store| Some(block_of(store, slot)?.0.block)).await
+        self.find(slot, move |store| Some(block_of(store, slot)?.0.block)).await
     }
 
     async fn find<T: Send + 'static>(
         &self,
+        slot: Slot,
         look: impl Fn(&Store) -> Option<T> + Copy + Send + 'static,
     ) -> Result<T, Rejection> {
         loop {
-            let store = self.store.clone();
-            match off_runtime(move || look(&store)).await? {
+            match self.log.on_index(slot, move |stores| look(stores.store())).await? {
                 Some(found) => return Ok(found),
                 None => tokio::time::sleep(LOOK_AGAIN).await,
             }

@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    Batch, Body, MAX_BATCH_BYTES, Meaning, Pages, Position, Proof, Receipt, Slot, WholeBatch, codec,
+    Batch, Body, MAX_BATCH_BYTES, Meaning, Pages, Position, Proof, Receipt, Slot, SlotKind,
+    SlotTime, WholeBatch, codec,
 };
 use tidelog_protocol::retrieval::Entry;
 use tokio::time::timeout;
@@ -105,11 +106,8 @@ async fn prove(
     bill.add(header.length as usize);
     bill.pay().await;
     let batch = entry.batch.clone().unwrap_or_default();
-    let transaction = transaction_at(&batch, slot, index)?;
-    if Meaning::of(leaf.kind, leaf.time, &transaction).is_none() {
-        let why = tidelog_core::ProofError::Uncounted;
-        return Err(Rejection::NotFound(format!("{slot}.{index} has no receipt, since {why}")));
-    }
+    let transaction =
+        counting_transaction(&batch, (leaf.kind, leaf.time), Position { slot, index })?;
 
     let thresholds = services.order.store.sizes().at(slot);
     // Work on another thread goes on if the client hangs up, and so takes the charge along.
@@ -145,6 +143,20 @@ async fn smallest_body(
         Ok(log) => Body::Checkpoint { log: log?, batch },
         Err(_) => services.log.body(entry, permit.payer(Right::Read)).await?,
     })
+}
+
+/// The transaction at `position`, whose slot has this `batch`, kind and time, if it can have a receipt.
+pub(super) fn counting_transaction(
+    batch: &Batch,
+    (kind, time): (SlotKind, SlotTime),
+    Position { slot, index }: Position,
+) -> Result<Bytes, Rejection> {
+    let transaction = transaction_at(batch, slot, index)?;
+    if Meaning::of(kind, time, &transaction).is_none() {
+        let why = tidelog_core::ProofError::Uncounted;
+        return Err(Rejection::NotFound(format!("{slot}.{index} has no receipt, since {why}")));
+    }
+    Ok(transaction)
 }
 
 fn transaction_at(batch: &Batch, slot: Slot, index: u32) -> Result<Bytes, Rejection> {

@@ -1,6 +1,7 @@
 //! Opens the port, and connects it to the validator behind it.
 
 use super::access::Admission;
+use super::attested_read::attestations;
 use super::carrying::Streams;
 use super::config::PortConfig;
 use super::epochs::Epochs;
@@ -29,7 +30,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use tidelog_api::EPOCH_HEADER;
-use tidelog_core::{Batch, Digest, Epoch, Keychain, Slot};
+use tidelog_core::{Ack, Attestation, Batch, Block, Digest, Epoch, Keychain, Slot};
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
@@ -163,6 +164,28 @@ impl Port {
         self.shared.services_with_lane().ok()?.submissions.order(batch, nonce).await
     }
 
+    /// The newest epoch's acks on `block`, which has slots, unless the node is away. Those of a block
+    /// that `is_new` are at hand as a rule, and take no turn.
+    pub(crate) async fn acks_on(&self, block: &Block, is_new: bool) -> Option<Vec<Ack>> {
+        self.shared.services().ok()?.order.acks.wait_for(block, !is_new, None).await.ok()
+    }
+
+    /// This node's attestations from the block that holds the slot `from` on, and their epoch. It
+    /// waits until that block is retrieved.
+    pub(crate) async fn attestations(&self, from: Slot) -> Option<(Vec<Attestation>, u64)> {
+        let services = self.shared.services().ok().filter(|it| it.downloads(from))?;
+        attestations(&services, from, u64::MAX).await.ok()
+    }
+
+    /// Waits until more than so many `slots` are ordered, but only for a moment if the node is away.
+    pub(crate) async fn wait_for_order(&self, slots: Slot) {
+        let ordered = self.shared.services().map(|it| it.ordered.clone());
+        let wait = async { ordered.ok()?.wait_for(|end| *end > slots).await.ok().map(drop) };
+        if wait.await.is_none() {
+            tokio::time::sleep(CATCH_UP_RETRY).await;
+        }
+    }
+
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
@@ -184,7 +207,7 @@ impl Port {
         });
         let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone(), epochs.clone()));
-        let order = OrderProofs { store: store.clone(), acks: acks.clone() };
+        let order = OrderProofs { store: store.clone(), acks: acks.clone(), log: log.clone() };
         let streams = Arc::new(Streams::new(inputs.clone()));
         let (for_submissions, its_events) = mpsc::unbounded_channel();
         tokio::spawn(events::route(events, acks, streams.clone(), for_submissions));

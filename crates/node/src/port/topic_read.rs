@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
-use super::storage::off_runtime;
+use crate::reading::LogStores;
 
 /// A page ends with the slot that takes it past this size, which a thin link carries in a moment, or
 /// past this time, so that a reader who has to share the disk sees that it gets on.
@@ -102,8 +102,9 @@ impl Found {
     pub async fn prove(self, services: &Services) -> Result<TopicPage, Rejection> {
         let (first, last) = (self.first, self.end().minus(1));
         let CheckpointProof { checkpoint, acks, path, .. } = services.log.prove(last).await?;
-        let store = services.order.store.clone();
-        let before = off_runtime(move || store.log().path(first, first.next()).ok()?).await?;
+        let path_of_first =
+            move |it: &LogStores| it.store().log().path(first, first.next()).ok()?;
+        let before = services.log.on_index(first, path_of_first).await?;
         let lost = || Rejection::Unavailable("the log's tree cannot be read here just now".into());
         let before = before.ok_or_else(lost)?;
         let path = merkle::join_paths((first.0, &before), (last.0, &path), checkpoint.slots.0);

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clru::{CLruCache, WeightScale};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidelog_core::{
     Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicProof, TopicSlot,
@@ -314,7 +315,7 @@ impl Reader {
         slots: Range<Slot>,
         bytes: usize,
     ) -> Result<Vec<(Leaf, usize)>, Stopped> {
-        self.on_disk(move |stores| {
+        self.on_index(slots.start, move |stores| {
             let (mut room, slots) =
                 (bytes, (slots.start.0..slots.end.0).map(Slot).take(RELAY_SLOTS));
             let leaf = |slot| {
@@ -474,7 +475,8 @@ impl Reader {
             return Ok(());
         }
         let allowance = self.0.recalls.allowance(payer, from);
-        let (slots, weight) = self.on_disk(move |stores| plan(stores, slots, allowance)).await?;
+        let (slots, weight) =
+            self.on_index(from, move |stores| plan(stores, slots, allowance)).await?;
         if slots.is_empty() {
             return Ok(());
         }
@@ -544,7 +546,7 @@ impl Reader {
             };
             let proof = match certified.filter(|certified| certified.checkpoint.slots > slot) {
                 Some(certified) if proof.is_none() => {
-                    self.on_disk(move |stores| stores.prove(slot, &certified)).await?
+                    self.on_index(slot, move |stores| stores.prove(slot, &certified)).await?
                 }
                 _ => proof,
             };
@@ -628,6 +630,22 @@ impl Reader {
             Err(mpsc::error::TrySendError::Closed(_)) => Err(Stopped),
             _ => Ok(()),
         }
+    }
+
+    /// Runs `read`, which takes blocks or rows from `slot` on. If those may be in the archive, it
+    /// first waits for a turn, so that a bucket that hangs holds up no reader of later slots.
+    pub async fn on_index<T: Send + 'static>(
+        &self,
+        slot: Slot,
+        read: impl FnOnce(&LogStores) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let store = self.0.stores.store();
+        let is_old = slot < store.blocks().archived_below()
+            || (store.log().start()..store.log().indexed_from()).contains(&slot);
+        let turn =
+            OptionFuture::from(is_old.then(|| self.0.archive_turns.clone().acquire_owned())).await;
+        // The thread holds the turn, since it goes on waiting if its reader hangs up.
+        self.on_disk(move |stores| (read(stores), turn).0).await
     }
 
     async fn on_disk<T: Send + 'static>(

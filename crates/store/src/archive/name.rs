@@ -11,7 +11,7 @@ use crate::disk::number_in;
 
 /// How many slots a folder of the archive stands for. No pack has slots of two folders.
 pub(crate) const FOLDER_SLOTS: u64 = 10_000;
-pub(super) const FOLDERS_PER_VOLUME: u64 = 1000;
+pub(crate) const FOLDERS_PER_VOLUME: u64 = 1000;
 /// A volume is a folder of folders. At a hundred batches a second it stands for about a day.
 pub(crate) const VOLUME_SLOTS: u64 = FOLDERS_PER_VOLUME * FOLDER_SLOTS;
 /// The folder of the catalogue's objects.
@@ -47,19 +47,38 @@ pub(crate) enum Section {
     Blocks,
     /// Old pieces of the [indexes](crate::index), likewise.
     Index,
+    /// At a mirror, the [proofs](crate::proofs) of the blocks, by their slots.
+    Proofs,
+    /// The same, for blocks to which too few mirrors had attested.
+    Unattested,
+    /// At a mirror, the handovers, by the epochs that they end.
+    Handovers,
 }
 
 impl Section {
-    pub const ALL: [Self; 4] = [Self::Spilled, Self::Log, Self::Blocks, Self::Index];
+    pub const ALL: [Self; 7] = [
+        Self::Spilled,
+        Self::Log,
+        Self::Blocks,
+        Self::Index,
+        Self::Proofs,
+        Self::Unattested,
+        Self::Handovers,
+    ];
+    /// Those that hold the proofs of blocks, of which the first are the better.
+    pub const OF_PROOFS: [Self; 2] = [Self::Proofs, Self::Unattested];
     /// Those that hold batches or their chunks.
     pub const OF_BATCHES: [Self; 2] = [Self::Spilled, Self::Log];
 
-    pub(super) fn name(self) -> &'static str {
+    pub fn name(self) -> &'static str {
         match self {
             Self::Spilled => "spilled",
             Self::Log => "log",
             Self::Blocks => "blocks",
             Self::Index => "index",
+            Self::Proofs => "proofs",
+            Self::Unattested => "unattested",
+            Self::Handovers => "handovers",
         }
     }
 
@@ -67,7 +86,7 @@ impl Section {
         Self::ALL.into_iter().find(|it| path.starts_with(it.name())).unwrap_or(Self::Spilled)
     }
 
-    pub(super) fn folder(self, slot: Slot) -> String {
+    pub fn folder(self, slot: Slot) -> String {
         let number = slot.0 / FOLDER_SLOTS;
         format!(
             "{}/{:06}/{:03}",

@@ -14,6 +14,7 @@ use std::{
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use rangemap::RangeSet;
 use serde::de::DeserializeOwned;
 use tidelog_core::{Digest, Slot};
 
@@ -73,6 +74,16 @@ pub(crate) struct Contents {
 pub(crate) struct Inventory {
     pub present: Vec<Entry>,
     pub missing: Vec<Entry>,
+}
+
+impl Inventory {
+    /// The slots that need not be read to know that the folder has them. A missing pack may have
+    /// been the second copy beside a bad first one, so only reading tells of its slots.
+    pub fn held(&self) -> RangeSet<u64> {
+        let mut held = exact_slots_of(&self.present);
+        self.missing.iter().flat_map(|it| it.slots.runs()).for_each(|run| held.remove(run));
+        held
+    }
 }
 
 /// The packs of the archive, with bounded caches.
@@ -269,6 +280,25 @@ impl Packs {
         Ok(Inventory { present, missing })
     }
 
+    /// The slots that the catalogue's packs around these `slots` are known to have been put with.
+    pub fn exact_slots(&self, section: Section, slots: &Range<u64>) -> Result<RangeSet<u64>> {
+        Ok(exact_slots_of(&self.catalogue.find(section, slots.clone())?))
+    }
+
+    /// Forgets the packs from slot `first` on that a folder has lost, and returns the slots of the
+    /// others. It is for what can be put again at any time.
+    pub fn strike_missing(
+        &self,
+        section: Section,
+        folder: u64,
+        first: Slot,
+    ) -> Result<RangeSet<u64>> {
+        let Inventory { present, missing } = self.take_inventory(section, folder)?;
+        let lost = missing.iter().filter(|it| it.name().first >= first).map(|it| it.path);
+        self.catalogue.strike(&Vec::from_iter(lost))?;
+        Ok(exact_slots_of(&present))
+    }
+
     /// What [`Self::find`] may have to fetch for `slot`. This lists its folders, and reads no pack.
     pub fn locate(&self, slot: Slot) -> Result<ArchivePlace> {
         let mut packs = Vec::new();
@@ -371,6 +401,10 @@ impl Packs {
         }
         Ok(pack)
     }
+}
+
+fn exact_slots_of(entries: &[Entry]) -> RangeSet<u64> {
+    entries.iter().filter(|it| it.is_exact()).flat_map(|it| it.slots.runs()).collect()
 }
 
 pub(super) fn packs_among(folder: &str, names: &[String]) -> Listing {

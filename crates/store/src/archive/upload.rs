@@ -19,6 +19,9 @@ use crate::{Result, format::Draft};
 
 /// A pack is fetched whole, which suits those who read the archive: they read on in slot order.
 pub(crate) const PACK_BYTES: u64 = 4_000_000;
+/// How many steps of maintenance a mirror or a shard lets pass before it copies its new slots to a
+/// bucket. With a step every 100 ms that is 5 s.
+pub(crate) const STEPS_BETWEEN_COPIES: u32 = 50;
 /// Under how many names a second copy may come back wrong before its put fails. The next try uses the same names.
 const BAD_COPIES: u32 = 3;
 

@@ -28,7 +28,6 @@ use crate::{
     archive::{
         catalogue::Entry,
         name::{Section, slots_of_folder},
-        packs::Inventory,
     },
     format::{Draft, Location, PIECE_ROWS, segment_path},
     index::Kind,
@@ -63,15 +62,17 @@ pub(super) struct Overflow {
     least_bytes: AtomicU64,
     /// The segment that is in the archive, and that there was no room to delete.
     uploaded: Mutex<Option<u32>>,
+    /// Where the archived blocks ended at the last look, by number and by slot.
+    end: Mutex<(u64, Slot)>,
     wishes: Mutex<VecDeque<Wish>>,
     fetched: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
 }
 
 impl Overflow {
     pub fn new() -> Self {
-        let (first_segment, bytes, least_bytes, uploaded, wishes) = Default::default();
+        let (first_segment, bytes, least_bytes, uploaded, end, wishes) = Default::default();
         let fetched = LruCache::new(FETCHED_BLOCKS).into();
-        Self { first_segment, bytes, least_bytes, uploaded, wishes, fetched }
+        Self { first_segment, bytes, least_bytes, uploaded, end, wishes, fetched }
     }
 
     pub fn fetched(&self, wish: Wish) -> Option<Arc<FullBlock>> {
@@ -143,6 +144,22 @@ impl Blocks {
     /// No block from this number on is in the archive. It waits for nothing.
     pub(crate) fn archived_end(&self) -> u64 {
         self.packs.catalogue.end(Section::Blocks).0.max(self.rows.local_from())
+    }
+
+    /// The blocks of the slots from this one on were on the disk a moment ago. It waits for nothing.
+    pub fn archived_below(&self) -> Slot {
+        self.overflow.end.lock().1
+    }
+
+    /// Brings [`Self::archived_below`] up to date.
+    pub(crate) fn note_archived_end(&self) -> Result<()> {
+        let end = self.archived_end();
+        if end > self.overflow.end.lock().0
+            && let Some(row) = self.row(end - 1, Reach::Archive)?
+        {
+            *self.overflow.end.lock() = (end, row.end_slot);
+        }
+        Ok(())
     }
 
     /// The copy of a block that this node has put in the archive.
@@ -316,7 +333,7 @@ impl Blocks {
     /// Reads the last of the numbers that are `left` if that block is in the archive, only to
     /// detect damage, and says how many bytes that took.
     pub(crate) fn scrub_archived(&self, left: &mut Range<u64>) -> Result<u64> {
-        let last_held = self.held.lock().overlapping(&*left).last().map_or(0, |run| run.end);
+        let last_held = self.held.lock().overlapping(&*left).next_back().map_or(0, |run| run.end);
         left.end = left.end.min(last_held);
         let Some(number) = left.next_back() else { return Ok(0) };
         if self.row(number, Reach::Archive)?.is_none_or(|row| self.is_local(&row.location)) {
@@ -332,10 +349,8 @@ impl Blocks {
         if all.is_empty() {
             return Ok(());
         }
-        let Inventory { present, missing } = self.packs.take_inventory(Section::Blocks, folder)?;
-        let exact = present.iter().filter(|it| it.is_exact());
-        let mut held = RangeSet::from_iter(exact.flat_map(|it| it.slots.runs()));
-        missing.iter().flat_map(|it| it.slots.runs()).for_each(|run| held.remove(run));
+        let inventory = self.packs.take_inventory(Section::Blocks, folder)?;
+        let (held, missing) = (inventory.held(), inventory.missing);
         for mut run in held.gaps(&all) {
             while !run.is_empty() {
                 self.scrub_archived(&mut run)?;

@@ -427,7 +427,11 @@ impl Blocks {
         let runs = Vec::from_iter(self.held.lock().iter().cloned());
         for run in runs {
             let Some(mut after) = block(run.end - 1)?.filter(has_reached) else { continue };
-            let first = block(if run.start == 1 { 0 } else { run.start })?;
+            // A recent time must not take the archive.
+            let local = Some(self.archived_end()).filter(|it| run.contains(it));
+            let local = local.map(block).transpose()?.flatten().filter(|it| !has_reached(it));
+            let oldest = || block(if run.start == 1 { 0 } else { run.start });
+            let first = local.map_or_else(oldest, |it| Ok(Some(it)))?;
             let Some(mut before) = first.filter(|it| !has_reached(it)) else { break };
             while before.number.next() < after.number {
                 let Some(middle) = block(before.number.0.midpoint(after.number.0))? else {

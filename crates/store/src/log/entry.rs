@@ -19,7 +19,7 @@ pub struct LogEntry {
     /// The batch, or nothing if it is invalid or a shard has it.
     pub bytes: Bytes,
     /// The k chunks by which an unclean batch was judged, if it was judged by chunks. They prove the
-    /// verdict to a reader (rule O7), and are dropped when the slot moves to the archive.
+    /// verdict to a reader (rule O7), and a validator drops them when the slot moves to the archive.
     pub chunks: Vec<(ValidatorId, Chunk)>,
     /// The batch's encoded [outline](tidelog_core::TopicOutline), if it has one. That is written behind
     /// the entry for [`topic`](crate::WholeLog::topic), and is neither read back with it nor archived.
@@ -104,7 +104,9 @@ impl Archived {
                 chunk,
             }),
         };
-        thinned.unwrap_or(Self::Whole(LogEntry { chunks: Vec::new(), ..entry }))
+        // A mirror's archive must prove every verdict by itself (rule U9).
+        let chunks = if me.is_mirror() { entry.chunks } else { Vec::new() };
+        thinned.unwrap_or(Self::Whole(LogEntry { chunks, ..entry }))
     }
 
     pub fn is_whole(&self) -> bool {

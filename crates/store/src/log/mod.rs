@@ -9,6 +9,7 @@
 
 mod adopt;
 mod append;
+mod copy_ahead;
 mod entry;
 mod old_rows;
 mod read;
@@ -33,7 +34,7 @@ pub use self::entry::{Held, Judged, LogEntry};
 pub(crate) use self::{entry::Archived, state::Closed};
 use self::{
     row::{Row, Rows},
-    state::{Adoption, Appender},
+    state::{Adoption, Appender, Copying},
     tree::{Edge, Tree},
 };
 use crate::{
@@ -91,6 +92,7 @@ pub struct WholeLog {
     /// number and the first slot of the next, so that it is not uploaded again.
     thinning: Mutex<Option<(u32, Slot)>>,
     adoption: Mutex<Adoption>,
+    copying: Mutex<Copying>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,
     /// Whether it is known that no shard keeps the batches of its bare entries.
@@ -116,6 +118,7 @@ impl WholeLog {
             writer: Writer::new(),
             thinning: Mutex::default(),
             adoption: Mutex::default(),
+            copying: Mutex::default(),
             archive_end: OnceLock::new(),
             lacks_shards: AtomicBool::default(),
         }

@@ -1,6 +1,5 @@
 //! Whether the archive has a pack for each slot that was thinned.
 
-use rangemap::RangeSet;
 use tidelog_core::Slot;
 
 use super::WholeLog;
@@ -9,7 +8,6 @@ use crate::{
     archive::{
         catalogue::Entry,
         name::{Section, slots_of_folder},
-        packs::Inventory,
     },
 };
 
@@ -22,11 +20,8 @@ impl WholeLog {
         if end <= first {
             return Ok(());
         }
-        let Inventory { present, missing } = self.packs.take_inventory(Section::Log, folder)?;
-        let exact = present.iter().filter(|it| it.is_exact());
-        let mut held = RangeSet::from_iter(exact.flat_map(|it| it.slots.runs()));
-        // A missing pack may have been the second copy beside a bad first one, so only reading tells.
-        missing.iter().flat_map(|it| it.slots.runs()).for_each(|run| held.remove(run));
+        let inventory = self.packs.take_inventory(Section::Log, folder)?;
+        let (held, missing) = (inventory.held(), inventory.missing);
         for slot in held.gaps(&(first..end)).flatten().map(Slot) {
             if !self.is_listed(slot) {
                 self.scrub_archived(slot)?;

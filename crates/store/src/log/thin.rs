@@ -79,7 +79,8 @@ impl WholeLog {
 
     /// Puts the slots of `segment` in the archive, and returns the first slot of the next.
     fn upload(&self, segment: u32, archived: &BTreeMap<Slot, Archived>) -> Result<Slot> {
-        self.put_tagged(archived)?;
+        let left = self.not_copied(archived)?;
+        self.put_tagged(&left)?;
         let thinned_below = self.audit(segment, archived)?;
         if self.files.has_damage(&segment_path(FOLDER, segment)) {
             // It may also have held the repairs of older slots, which the audit does not go back to.

@@ -4,7 +4,7 @@
 //! and chunks are [held against their header](crate::foreign) when a pack is fetched. A verdict cannot
 //! be, so the disk must know it, or it must have the tag of this validator's [key](crate::ArchiveKey).
 
-use std::collections::BTreeMap;
+use std::{borrow::Borrow, collections::BTreeMap};
 
 use tidelog_core::{Digest, Slot};
 
@@ -22,9 +22,9 @@ const WIDEST_UNCUT_STEP: u64 = 16;
 
 impl WholeLog {
     /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
-    pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, Archived>) -> Result<()> {
+    pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, impl Borrow<Archived>>) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
-        let tagged = slots.iter().map(|(slot, archived)| (*slot, (archived, tag(archived))));
+        let tagged = slots.iter().map(|(slot, it)| (*slot, (it.borrow(), tag(it.borrow()))));
         self.packs.put(&Upload {
             section: Section::Log,
             values: &tagged.collect(),

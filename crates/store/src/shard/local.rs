@@ -171,6 +171,24 @@ impl Local {
         Ok(entries)
     }
 
+    /// The frames behind `place` in the first segment that has any, in the order of their writing.
+    pub fn frames_after(&self, place: Option<Location>) -> Frames {
+        let index = self.index.lock();
+        let segments = index.segments.range(place.map_or(0, |it| it.segment)..);
+        let later = |(segment, _): (&u32, _)| {
+            let mut frames = index.frames_of(*segment);
+            frames.retain(|(_, location)| Some(*location) > place);
+            frames.sort_unstable_by_key(|(_, location)| *location);
+            Some(frames).filter(|it| !it.is_empty())
+        };
+        segments.into_iter().find_map(later).unwrap_or_default()
+    }
+
+    /// The slots at which epochs begin.
+    pub fn epoch_starts(&self) -> Result<Vec<Slot>> {
+        self.write(|series| Ok(series.manifest.state.values().copied().collect()))
+    }
+
     pub fn put(&self, epoch: u64, entries: &[LogEntry]) -> Result<()> {
         let Some(lowest) = entries.iter().map(|it| it.leaf.slot).min() else { return Ok(()) };
         self.write(|series| {
@@ -251,13 +269,13 @@ impl Local {
         series.roll()
     }
 
-    /// The oldest segment, which is written no more, and the slots at which epochs begin.
-    pub fn oldest_closed(&self) -> Result<(u32, Vec<Slot>)> {
+    /// The oldest segment, which is written no more.
+    pub fn oldest_closed(&self) -> Result<u32> {
         self.write(|series| {
             if series.manifest.first == series.manifest.last {
                 self.roll(series)?;
             }
-            Ok((series.manifest.first, series.manifest.state.values().copied().collect()))
+            Ok(series.manifest.first)
         })
     }
 

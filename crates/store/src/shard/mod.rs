@@ -25,9 +25,10 @@ use tidelog_core::{Leaf, Sizes, Slot, TopicSlot};
 use self::{local::Local, remote::Remote};
 use crate::{
     Archive, Disk, Error, Health, LogEntry, Opening, Result,
-    archive::{name::Section, packs::Packs},
+    archive::{name::Section, packs::Packs, upload::STEPS_BETWEEN_COPIES},
     disk::Files,
     foreign::own_frames,
+    format::Location,
     losses::Losses,
     reserve::Reserve,
 };
@@ -43,8 +44,17 @@ pub struct ShardStore {
     /// Held throughout a step of maintenance. It has the segment that is in the archive, and that
     /// there was no room to delete.
     uploaded: Mutex<Option<u32>>,
+    copying: Mutex<Copying>,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
+}
+
+/// How far the slots on the disk are copied to a bucket, which is thus only seconds behind (rule U9).
+#[derive(Default)]
+struct Copying {
+    /// The catalogue has had all frames up to this one, when the archive had had so many losses.
+    done: (Option<Location>, u64),
+    steps: u32,
 }
 
 impl ShardStore {
@@ -65,7 +75,16 @@ impl ShardStore {
         let packs = Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?;
         let (local, remote) = (Local::open(&files, &settings)?, Remote::new(packs, key));
         let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());
-        Ok(Self { files, losses, local, remote, reserve, uploaded, room })
+        Ok(Self {
+            files,
+            losses,
+            local,
+            remote,
+            reserve,
+            uploaded,
+            copying: Mutex::default(),
+            room,
+        })
     }
 
     /// Makes slots of one `epoch` durable, with one sync. A slot that it has already is replaced.
@@ -75,7 +94,7 @@ impl ShardStore {
     }
 
     /// The entry of `slot`, unless it is not held or turns out damaged. An old one comes from the
-    /// archive, and then lacks the chunks by which an unclean batch was judged.
+    /// archive.
     pub fn read(&self, slot: Slot) -> Result<Option<LogEntry>> {
         self.local.read(slot)?.map_or_else(|| self.remote.read(slot), |entry| Ok(Some(entry)))
     }
@@ -167,6 +186,7 @@ impl ShardStore {
         self.room.store(self.files.room().unwrap_or(0), SeqCst);
         access.probe(self.local.is_crowded());
         let moved = Error::unless_of_archive(self.move_oldest(&mut uploaded));
+        let copied = Error::unless_of_archive(self.copy_ahead());
         // Each of these tries may hang, and downloads must not wait for that.
         let retried = !self.local.is_crowded() && access.retry_unreadable_packs();
         let walked = Error::unless_of_archive(catalogue.walk_on());
@@ -180,7 +200,38 @@ impl ShardStore {
         Error::unless_of_archive(catalogue.publish().map(|()| false))?;
         catalogue.save()?;
         self.losses.save()?;
-        Ok(moved? | retried | walked? | looked?)
+        Ok(moved? | copied? | retried | walked? | looked?)
+    }
+
+    fn copies_ahead(&self) -> bool {
+        self.remote.packs.access.is_remote()
+    }
+
+    /// Copies the slots of one segment that the archive lacks if that is due, and says whether to
+    /// call again at once.
+    fn copy_ahead(&self) -> Result<bool> {
+        let (mut copying, losses) = (self.copying.lock(), self.remote.losses());
+        copying.steps += 1;
+        if !self.copies_ahead() || copying.steps < STEPS_BETWEEN_COPIES {
+            return Ok(false);
+        }
+        copying.steps = 0;
+        let done = copying.done.0.filter(|_| copying.done.1 == losses);
+        let (frames, mut entries) = (self.local.frames_after(done), Vec::new());
+        for (leaf, _) in &frames {
+            if !self.remote.lists(leaf)? {
+                entries.extend(self.local.read(leaf.slot)?);
+            }
+        }
+        if !entries.is_empty() {
+            self.remote.put(entries, &self.local.epoch_starts()?)?;
+        }
+        let last = frames.last().map(|it| it.1).or(done);
+        copying.done = (last, losses);
+        let next = self.local.frames_after(last).first().map(|it| it.1.segment);
+        let has_more = next > last.map(|it| it.segment);
+        copying.steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
+        Ok(has_more)
     }
 
     /// Moves the oldest segment to the archive if the disk is crowded, and says whether it did.
@@ -188,9 +239,14 @@ impl ShardStore {
         if !self.local.is_crowded() {
             return Ok(false);
         }
-        let (segment, epoch_starts) = self.reserve.lend_to(|| self.local.oldest_closed())?;
+        let segment = self.reserve.lend_to(|| self.local.oldest_closed())?;
         if *uploaded != Some(segment) {
-            self.remote.put(self.local.entries_of(segment)?, &epoch_starts)?;
+            let mut entries = Vec::new();
+            for entry in self.local.entries_of(segment)? {
+                let is_copied = self.copies_ahead() && self.remote.lists(&entry.leaf)?;
+                entries.extend((!is_copied).then_some(entry));
+            }
+            self.remote.put(entries, &self.reserve.lend_to(|| self.local.epoch_starts())?)?;
             *uploaded = Some(segment);
         }
         self.reserve.lend_to(|| {

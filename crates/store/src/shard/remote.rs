@@ -64,7 +64,7 @@ impl Remote {
     /// Makes `entries` durable, and begins a new pack at each of the `cuts`.
     pub fn put(&self, entries: Vec<LogEntry>, cuts: &[Slot]) -> Result<()> {
         let tagged = |entry: LogEntry| {
-            let whole = Archived::Whole(LogEntry { chunks: Vec::new(), ..entry });
+            let whole = Archived::Whole(entry);
             let tag = self.key.tag(&whole);
             (whole.leaf().slot, (whole, Some(tag)))
         };
@@ -75,6 +75,12 @@ impl Remote {
             cuts,
             leaf: |(archived, _): &Tagged| Some(archived.leaf()),
         })
+    }
+
+    /// Whether the catalogue lists the slot of `leaf` with it.
+    pub fn lists(&self, leaf: &Leaf) -> Result<bool> {
+        let entries = self.packs.catalogue.find(Section::Log, leaf.slot.0..leaf.slot.next().0)?;
+        Ok(entries.iter().any(|it| it.slots.contains(leaf.slot) && it.leaves.contains(leaf)))
     }
 
     /// Adds the leaves that it has among `slots`, until the first so many of `leaves` are final.

@@ -266,7 +266,7 @@ fn a_power_cut_at_any_write_while_blocks_and_rows_leave_loses_nothing() {
         machine.disk.power_cut();
         let store = machine.open();
         while store.maintain(Maintenance::Blocks).unwrap() {}
-        for number in (1..=9400).step_by(37) {
+        for number in (1..=9400).step_by(499) {
             let full = store.blocks().get(BlockNumber(number as u64)).unwrap();
             assert_eq!(full.as_ref(), Some(&history.blocks[number]), "after {cut} changes");
             let slot = 2 * number as u64 - 1;

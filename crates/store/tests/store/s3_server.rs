@@ -114,6 +114,12 @@ impl Objects {
         self.objects.lock().unwrap().contains_key(request.key())
     }
 
+    /// Every object, by its key.
+    #[allow(dead_code, reason = "only the tests of real processes copy a bucket")]
+    pub fn all(&self) -> BTreeMap<String, Vec<u8>> {
+        self.objects.lock().unwrap().clone()
+    }
+
     /// Whether the conditions of `request` hold.
     pub fn would_take(&self, request: &Request) -> bool {
         request.applies_to(self.objects.lock().unwrap().get(request.key()))

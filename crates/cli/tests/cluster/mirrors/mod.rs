@@ -1,6 +1,7 @@
 //! Mirrors as processes, beside validators that only vote (rules U1 to U8).
 
 mod charters;
+mod offline;
 mod old_logs;
 mod outages;
 mod payees;

@@ -22,7 +22,7 @@ use crate::{
 
 /// A page is closed at about this size. The open one is uploaded with every root.
 const PAGE_BYTES: u64 = 48_000;
-/// How many volumes of batches and chunks stay open, and how many of the other sections. Repairs go
+/// How many volumes of batches and chunks stay open, beside two of each other section. Repairs go
 /// to old volumes while new packs go to the newest.
 const OPEN_VOLUMES: usize = 4;
 
@@ -201,11 +201,12 @@ impl Tree {
 
     /// Moves the full pages and the idle volumes out of the root, into objects of their own.
     pub fn close_full(&mut self, nodes: &Nodes) -> Result<()> {
-        let group = |it: &OpenVolume| usize::from(Section::OF_BATCHES.contains(&it.section));
-        let mut later = [0, 1].map(|it| self.open.iter().filter(|open| group(open) == it).count());
+        let group = |it: &OpenVolume| it.section.max(Section::Log) as usize;
+        let mut later = [0; Section::ALL.len()];
+        self.open.iter().for_each(|it| later[group(it)] += 1);
         let is_idle = |volume: &mut OpenVolume| {
             later[group(volume)] -= 1;
-            later[group(volume)] >= OPEN_VOLUMES
+            later[group(volume)] >= if volume.section > Section::Log { 2 } else { OPEN_VOLUMES }
         };
         for mut volume in Vec::from_iter(self.open.extract_if(.., is_idle)) {
             volume.close_pages(nodes, true)?;

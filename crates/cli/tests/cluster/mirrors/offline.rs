@@ -1,0 +1,303 @@
+//! A copy of a mirror's bucket gives reads, receipts and statements with every validator off (rule U9).
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde_json::Value;
+use tidelog_core::Position;
+use tokio::runtime::Runtime;
+
+use super::charters::rotate;
+use crate::gateway::harness::{App, position, start};
+use crate::harness::{Cluster, Process, get, until};
+use crate::s3_server::{Objects, serve};
+
+const PAYEES_KEYS: &str = "--view-keys=.tidelog/payer-1/view.keys";
+const MIRROR: usize = 4;
+
+/// A cluster whose first mirror has a bucket, as have its shards, and a gateway that pays payer-1.
+struct Archived {
+    cluster: Cluster,
+    nodes: usize,
+    /// The mirror, and then its shards.
+    keepers: Vec<usize>,
+    objects: Arc<Objects>,
+    app: App,
+    gateway: Option<Process>,
+    answers: Vec<Value>,
+    runtime: Runtime,
+}
+
+impl Archived {
+    fn new(mirrors: usize, shards: usize) -> Self {
+        let mut cluster = Cluster::created_with_shards(4, mirrors, shards);
+        let (objects, first_shard) = (Arc::<Objects>::default(), 4 + mirrors);
+        let served = objects.clone();
+        let endpoint = serve(move |request| served.serve(request));
+        let keepers = Vec::from_iter([MIRROR].into_iter().chain(first_shard..first_shard + shards));
+        for node in &keepers {
+            let table = format!(
+                "[archive]\nbucket = 's3://logs/{node}'\noptions = {{ endpoint = '{endpoint}', \
+                 allow_http = 'true', access_key_id = 'test', secret_access_key = 'test' }}"
+            );
+            cluster.edit(&cluster.config(*node), "[archive]", &table);
+        }
+        cluster.start_all();
+        let ((gateway, app), runtime) = (start(&cluster, &[]), Runtime::new().unwrap());
+        let (nodes, gateway) = (4 + mirrors * (1 + shards), Some(gateway));
+        Self { cluster, nodes, keepers, objects, app, gateway, answers: Vec::new(), runtime }
+    }
+
+    /// Pays payer-1 so many times, and somebody else in between.
+    fn pay(&mut self, times: usize) {
+        for _ in 0..times {
+            let key = format!("invoice-{}", self.answers.len());
+            let pay = self.app.pay(&key, "?to=payer-1&topic=payer-1", &key);
+            self.answers.push(self.runtime.block_on(pay));
+            self.runtime.block_on(self.app.pay(&format!("not-{key}"), "?topic=other", "other"));
+        }
+    }
+
+    /// The flags of a statement from the first payment to just before the last.
+    fn period(&self) -> [String; 3] {
+        let time = |answer: &Value| {
+            let receipt: tidelog_core::Receipt =
+                serde_json::from_value(answer["receipt"].clone()).unwrap();
+            receipt.slot_time().get().unwrap()
+        };
+        let (since, until) = (time(&self.answers[0]), time(self.answers.last().unwrap()));
+        ["--topic=payer-1".into(), format!("--since={since}"), format!("--until={until}")]
+    }
+
+    /// Whether the packs of these `sections` at these `nodes` span every slot up to the last payment.
+    fn has_all(&self, nodes: &[usize], sections: &[&str]) -> bool {
+        let mut spans = Vec::new();
+        for name in self.objects.all().into_keys() {
+            let parts = Vec::from_iter(name.split(['/', '-']));
+            if nodes.iter().any(|it| it.to_string() == parts[0]) && sections.contains(&parts[1]) {
+                spans.push(parts[4].parse::<u64>().unwrap()..=parts[5].parse().unwrap());
+            }
+        }
+        let last = position(self.answers.last().unwrap()).slot.0;
+        (0..=last).all(|slot| spans.iter().any(|it| it.contains(&slot)))
+    }
+
+    fn until_the_mirror_has(&self, proofs: &[&str]) {
+        until("the bucket has the log and its proofs", || {
+            self.has_all(&[MIRROR], &["log"]) && self.has_all(&[MIRROR], proofs)
+        });
+    }
+
+    /// Copies the bucket into the folder `copy`.
+    fn copy(&self) {
+        for (name, bytes) in self.objects.all() {
+            let path = self.cluster.path("copy").join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, bytes).unwrap();
+        }
+    }
+
+    /// Ends every process, and leaves nothing of them but a copy of the bucket.
+    fn switch_off(&mut self) {
+        self.gateway = None;
+        (0..self.nodes).for_each(|node| self.cluster.kill(node));
+        (0..self.nodes).for_each(|node| fs::remove_dir_all(self.cluster.data(node)).unwrap());
+        drop(fs::remove_dir_all(self.cluster.path("state")));
+        self.copy();
+    }
+
+    /// Serves the copies of the archives of these `nodes`.
+    fn serve(&self, nodes: &[usize]) -> Offline<'_> {
+        let port = self.cluster.spare_port() + 2;
+        let listen = format!("--listen=127.0.0.1:{port}");
+        let mut command = self.cluster.command(&["mirror", "--offline", &listen]);
+        command.args(nodes.iter().map(|node| format!("--archive=copy/{node}")));
+        let mirror = Process(command.spawn().unwrap());
+        until("the offline mirror answers", || get(port, "/").0 != 0);
+        Offline {
+            cluster: &self.cluster,
+            via: format!("--via=http://127.0.0.1:{port}"),
+            _mirror: mirror,
+        }
+    }
+
+    /// Requires the payee's read, each receipt and a statement of `offline`, and that they verify.
+    fn assert_proves_all(&self, offline: &Offline) {
+        let paid = Vec::from_iter(self.answers.iter().map(position));
+        assert_eq!(payments_in(&offline.ok(&["read", "--topic=payer-1", PAYEES_KEYS])), paid);
+        for (number, position) in paid.iter().enumerate() {
+            let receipt = offline.ok(&["receipt", &position.to_string(), PAYEES_KEYS]);
+            let verdict = self.cluster.piped(&["verify", "-"], receipt.as_bytes());
+            assert!(verdict.contains(&format!("invoice-{number}")), "{verdict}");
+        }
+        let period = self.period();
+        let period = period.each_ref().map(String::as_str);
+        let read = offline.ok(&[&["read", PAYEES_KEYS], &period[..]].concat());
+        assert_eq!(payments_in(&read), paid[..paid.len() - 1]);
+        let statement = offline.ok(&[&["statement", PAYEES_KEYS], &period[..]].concat());
+        let verdict = self.cluster.piped(&["verify", "-"], statement.as_bytes());
+        assert_eq!(payments_in(&verdict), paid[..paid.len() - 1], "{verdict}");
+    }
+}
+
+/// The positions of the lines that show one of the payments in the clear.
+fn payments_in(output: &str) -> Vec<Position> {
+    let position = |line: &str| line.split([' ', '@']).find_map(|word| word.parse().ok());
+    output.lines().filter(|line| line.contains("invoice-")).filter_map(position).collect()
+}
+
+struct Offline<'a> {
+    cluster: &'a Cluster,
+    via: String,
+    _mirror: Process,
+}
+
+impl Offline<'_> {
+    fn ok(&self, args: &[&str]) -> String {
+        self.cluster.ok(&[args, &["--offline", &self.via]].concat())
+    }
+
+    fn refusal(&self, args: &[&str]) -> String {
+        self.cluster.refusal(&[args, &["--offline", &self.via]].concat())
+    }
+}
+
+fn names_and_times(folder: &Path) -> Vec<(String, std::time::SystemTime)> {
+    let mut found =
+        vec![(folder.display().to_string(), folder.metadata().unwrap().modified().unwrap())];
+    found.extend(
+        fs::read_dir(folder)
+            .into_iter()
+            .flatten()
+            .flat_map(|it| names_and_times(&it.unwrap().path())),
+    );
+    found.sort();
+    found
+}
+
+#[test]
+fn a_copied_bucket_proves_sealed_payments_of_two_epochs_with_every_validator_off() {
+    let mut archived = Archived::new(3, 0);
+    let founders_file = fs::read(archived.cluster.path(".tidelog/cluster.toml")).unwrap();
+    archived.pay(5);
+    archived.until_the_mirror_has(&["proofs"]);
+    rotate(&archived.cluster, 0);
+    archived.pay(5);
+    let plain = archived.cluster.submit(1, "plain bytes");
+    archived.pay(1);
+    archived.until_the_mirror_has(&["proofs"]);
+    archived.switch_off();
+    fs::write(archived.cluster.path(".tidelog/cluster.toml"), founders_file).unwrap();
+
+    let (before, offline) =
+        (names_and_times(&archived.cluster.path("copy")), archived.serve(&[MIRROR]));
+    archived.assert_proves_all(&offline);
+    assert!(offline.ok(&["read"]).lines().any(|line| line == plain));
+    let beyond =
+        offline.refusal(&["statement", "--topic=a", "--since=2020-01-01", "--until=2090-01-01"]);
+    assert!(beyond.contains("all that this archive has"), "{beyond}");
+    let online = archived.cluster.refusal(&["read", &offline.via]);
+    assert!(online.contains("--offline"), "{online}");
+    assert_eq!(names_and_times(&archived.cluster.path("copy")), before);
+}
+
+#[test]
+fn a_mirror_with_shards_proves_its_log_with_their_buckets_and_never_skips_one_that_is_missing() {
+    let mut archived = Archived::new(1, 2);
+    archived.pay(10);
+    archived.until_the_mirror_has(&["proofs"]);
+    let last = position(archived.answers.last().unwrap()).to_string();
+    until("the shards have copied their slots", || {
+        archived.copy();
+        let offline = archived.serve(&archived.keepers);
+        let read = archived.cluster.run(&["read", "--sealed", "--offline", &offline.via], b"");
+        String::from_utf8_lossy(&read.stdout).contains(&last)
+    });
+    archived.switch_off();
+    archived.assert_proves_all(&archived.serve(&archived.keepers));
+
+    let (alone, period) = (archived.serve(&[MIRROR]), archived.period());
+    let statement =
+        [&["statement", PAYEES_KEYS], &period.each_ref().map(String::as_str)[..]].concat();
+    for args in [&statement[..], &["read", "--topic=payer-1", PAYEES_KEYS], &["receipt", &last]] {
+        assert!(alone.refusal(args).contains("the mirror's shards"), "{args:?}");
+    }
+}
+
+#[test]
+fn blocks_that_a_mirror_has_missed_or_that_too_few_had_attested_to_are_proven_later() {
+    let mut archived = Archived::new(3, 0);
+    (4..7).for_each(|mirror| archived.cluster.kill(mirror));
+    archived.pay(80);
+    archived.cluster.start(MIRROR);
+    archived.pay(2);
+    archived.until_the_mirror_has(&["proofs", "unattested"]);
+    archived.copy();
+    let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
+    let statement =
+        [&["statement", PAYEES_KEYS], &period.each_ref().map(String::as_str)[..]].concat();
+    assert!(offline.refusal(&statement).contains("too few of the signers attest"));
+    assert_eq!(payments_in(&offline.ok(&["read", PAYEES_KEYS])).len(), 82);
+    drop(offline);
+
+    archived.cluster.start(5);
+    archived.until_the_mirror_has(&["proofs"]);
+    archived.switch_off();
+    let offline = archived.serve(&[MIRROR]);
+    let verdict = archived.cluster.piped(&["verify", "-"], offline.ok(&statement).as_bytes());
+    assert_eq!(payments_in(&verdict).len(), 81);
+}
+
+#[test]
+fn an_archive_whose_proofs_or_batches_are_of_another_log_gives_no_entry_receipt_or_statement() {
+    let [mut ours, mut theirs] = [(), ()].map(|()| Archived::new(1, 0));
+    theirs.pay(3);
+    let forged_end = position(&theirs.answers[2]);
+    while ours.answers.last().is_none_or(|it| position(it) < forged_end) {
+        ours.pay(1);
+    }
+    for archived in [&mut ours, &mut theirs] {
+        archived.until_the_mirror_has(&["proofs"]);
+        archived.switch_off();
+    }
+    let (forged, period) = (theirs.cluster.path("copy/4"), theirs.period());
+    let archive = format!("--archive={}", forged.display());
+    assert!(ours.cluster.refusal(&["mirror", "--offline", &archive]).contains("is the archive of"));
+
+    // A forger needs no key to give every pack its checksums, and the folder the right owner.
+    let paid = position(&theirs.answers[1]).to_string();
+    for (section, reason) in [("log", "no sound batch"), ("proofs", "does not verify")] {
+        let own = ours.cluster.path("copy/4").join(section);
+        fs::remove_dir_all(&own).unwrap();
+        fs::rename(forged.join(section), own).unwrap();
+        let offline = ours.serve(&[MIRROR]);
+        let read = ours.cluster.run(&["read", "--offline", &offline.via], b"");
+        assert!(!read.status.success() && read.stdout.is_empty(), "{read:?}");
+        let refusal = offline.refusal(&["receipt", &paid]);
+        assert!(refusal.contains(reason), "{refusal}");
+        offline.refusal(
+            &[&["statement", PAYEES_KEYS], &period.each_ref().map(String::as_str)[..]].concat(),
+        );
+    }
+}
+
+#[test]
+fn what_retired_keys_could_have_forged_is_read_only_at_the_users_wish() {
+    let mut archived = Archived::new(1, 0);
+    archived.pay(2);
+    archived.until_the_mirror_has(&["proofs"]);
+    [0, 1].into_iter().for_each(|node| rotate(&archived.cluster, node));
+    archived.pay(1);
+    archived.until_the_mirror_has(&["proofs"]);
+    archived.switch_off();
+    let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
+    let (period, first) = (period.each_ref().map(String::as_str), position(&archived.answers[0]));
+    for args in
+        [&["read"][..], &["receipt", &first.to_string()], &[&["statement"], &period[..]].concat()]
+    {
+        let args = [args, &[PAYEES_KEYS]].concat();
+        assert!(offline.refusal(&args).contains("--accept-retired-keys"), "{args:?}");
+        assert_ne!(offline.ok(&[&args[..], &["--accept-retired-keys"]].concat()), "");
+    }
+}

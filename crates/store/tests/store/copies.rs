@@ -1,0 +1,138 @@
+//! A mirror and its shards copy their slots to a bucket ahead of any budget, with the proofs (rule U9).
+
+use std::ops::Range;
+
+use tidelog_core::{NodeId, Peer, Slot};
+use tidelog_store::{
+    ArchiveCopy, Disk, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings, ShardStore,
+    Store,
+};
+
+use crate::{
+    history::{History, settings},
+    machine::Machine,
+    shards::{entries_at, shard_settings},
+};
+
+/// More steps than lie between two copies, or two listings.
+const STEPS: usize = 120;
+
+fn mirror(log_budget: Option<u64>) -> Machine {
+    let (me, node) = (Peer::Mirror(NodeId(9)), NodeId(9));
+    let machine =
+        Machine::with(MemoryDisk::new(0), Settings { me, node, log_budget, ..settings() });
+    machine.archive.set_remote();
+    machine
+}
+
+fn wait(store: &Store) {
+    (0..3 * STEPS).for_each(|_| _ = store.maintain(Maintenance::Archive).unwrap());
+}
+
+fn copy_of(machine: &Machine) -> ArchiveCopy {
+    ArchiveCopy::new(vec![Place::Bucket(machine.archive.clone())])
+}
+
+fn copied(machine: &Machine, slots: Range<u64>) -> Vec<LogEntry> {
+    let copy = copy_of(machine);
+    slots.filter_map(|slot| copy.entry(Slot(slot), Some).unwrap()).collect()
+}
+
+fn proven(history: &History, numbers: Range<usize>) -> Vec<ProvenBlock> {
+    let prove = |full: &_| {
+        let (acks, attestations, mirrors) = Default::default();
+        ProvenBlock { full: Clone::clone(full), acks, attestations, mirrors }
+    };
+    history.blocks[numbers].iter().map(prove).collect()
+}
+
+#[test]
+fn a_mirrors_bucket_gets_each_slot_once_though_it_is_copied_first_and_thinned_later() {
+    let (machine, history) = (mirror(Some(64_000)), History::of(150, 300));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    for first in (0..300).step_by(30) {
+        store.log().append(&history.entries(first..first + 30)).unwrap();
+        wait(&store);
+        assert_eq!(copied(&machine, 0..300), history.entries(0..first + 30));
+    }
+    assert!(store.log().thinned_below() > Slot(150));
+    assert_eq!(machine.files_in("archive/log/").len(), 10);
+    drop(store);
+    assert!(machine.fsck().is_clean());
+}
+
+#[test]
+fn a_copy_that_the_bucket_loses_is_made_again_from_the_disk() {
+    let (machine, history) = (mirror(None), History::of(30, 300));
+    let store = machine.open();
+    for first in [0, 20, 40] {
+        store.log().append(&history.entries(first..first + 20)).unwrap();
+        wait(&store);
+    }
+    machine.disk.remove(&machine.files_in("archive/log/")[1]).unwrap();
+    wait(&store);
+    assert_eq!(copied(&machine, 0..60), history.entries(0..60));
+}
+
+#[test]
+fn a_mirror_archives_the_chunks_that_prove_a_liars_batch() {
+    let (machine, history) = (mirror(None), History::partly_unclean(2, 300));
+    let mut entries = history.entries(0..4);
+    entries[3].chunks = history.share(3);
+    entries[3].recoding = None;
+    entries[3].leaf.contents = None;
+    entries[3].bytes = Default::default();
+    let store = machine.open();
+    store.log().append(&entries).unwrap();
+    wait(&store);
+    assert_eq!(copied(&machine, 0..4), entries);
+}
+
+#[test]
+fn a_shards_bucket_gets_each_slot_once_also_across_a_restart() {
+    let machine = Machine::with(MemoryDisk::new(0), shard_settings());
+    machine.archive.set_remote();
+    let (entries, mut uploaded) = (entries_at((0..300).map(|it| 3 * it)), 0);
+    for (round, some) in entries.chunks(30).enumerate() {
+        let store =
+            ShardStore::open(machine.disk.clone(), machine.archive.clone(), machine.settings);
+        let store = store.unwrap();
+        store.put(0, some).unwrap();
+        (0..STEPS).for_each(|_| _ = store.maintain().unwrap());
+        assert_eq!(copied(&machine, 0..900), entries[..30 * (round + 1)]);
+        uploaded += store.health().uploaded_bytes;
+    }
+    assert!(machine.bytes_in("slots/") < 64_000);
+    assert_eq!(uploaded, machine.bytes_in("archive/log/"));
+    assert!(uploaded < 300 * 800, "{uploaded} bytes");
+}
+
+#[test]
+fn slots_count_as_unproven_until_the_bucket_has_proofs_with_enough_attestations() {
+    let (machine, history) = (mirror(None), History::of(30, 300));
+    let store = machine.open();
+    store.log().append(&history.entries(0..60)).unwrap();
+    let proofs = store.proofs().unwrap();
+    proofs.put(proven(&history, 1..6), true).unwrap();
+    proofs.put(proven(&history, 11..16), false).unwrap();
+    proofs.put(proven(&history, 16..21), true).unwrap();
+    proofs.put(proven(&history, 21..31), true).unwrap();
+    machine.disk.remove(&machine.files_in("archive/proofs/")[1]).unwrap();
+    drop(store);
+
+    let store = machine.open();
+    wait(&store);
+    let proofs = store.proofs().unwrap();
+    assert_eq!(proofs.next_unproven().unwrap(), Some(Slot(10)..Slot(40)));
+    assert_eq!(proofs.next_unproven().unwrap(), None);
+    assert!(proofs.has_unattested(Slot(20)..Slot(30)).unwrap());
+    assert!(!proofs.has_unattested(Slot(18)..Slot(30)).unwrap());
+    let copy = copy_of(&machine);
+    assert_eq!(copy.span().unwrap(), Slot(0)..Slot(60));
+    let found = [9, 10, 21, 59].map(|slot| copy.block_of(Slot(slot)).unwrap().map(|it| it.full));
+    assert_eq!(
+        found,
+        [Some(5), None, Some(11), Some(30)].map(|it| it.map(|it| history.blocks[it].clone()))
+    );
+}
