@@ -84,11 +84,4 @@ A segment of 16 MB takes it twelve requests, one after another, which by arithme
 **Deleting old data.** Put the first volume or folder that is kept in the root. Unite two roots by the higher of those, and drop the earlier entries after the union. The walk and the fallback of a read must stop there too.
 A node's own `keep_days` is united in the same way, so lowering it needs a counter of its own. A crash can leave a closed page that no root names. It lies under `catalogue/VOLUME`, which the deletion must list too.
 
-**A budget for the blocks.** They could be a third section, with block numbers for slots, and one that the archive loses would become a gap like any other. These points need a decision and a test first:
-
-- Ordering reads old blocks for its peers, on its own thread, and must never wait for a bucket. Its own search after a long sleep must still get them.
-- Backfilling reads held blocks while it has the writer's lock, which votes need.
-- Old blocks are appended after new ones, so the oldest segment can hold the newest blocks, which a start needs on the disk.
-- The check of a pack against its blocks takes a failed read for "no objection".
-
-**The index and the tree** still grow by 170 bytes a slot. A row vouches for the verdict of a pack without a tag, and the tree serves compact receipts, so they can leave only with the floor.
+The blocks and the indexes have since got [budgets of their own](budgets-for-blocks-and-indexes.md).
