@@ -105,7 +105,9 @@ impl Prover {
             if has_handovers.is_none() || self.put(new, self.hear(&blocks).await).await.is_none() {
                 blocks.iter().for_each(|it| proofs.note_unproven(it.first_slot..it.end_slot()));
             }
+            // Acks that cannot be stored must not take the turns of readers.
             while has_handovers.is_some()
+                && self.store.health().archive_alarm.is_none()
                 && began.elapsed() < PERIOD
                 && self.prove_old_blocks(proofs).await.is_some()
             {}
