@@ -54,6 +54,14 @@ The old archive has three folders, so the sampling of more than 16 is shown only
 The two columns are two validators of one cluster. The first could not keep up with the load through MinIO: it put about 20 packs of 280 KB a second, and its chunk store filled. So the old archive grew in a folder, and was then moved to the bucket as the manual says.
 Each upload lists its folder first, which takes a request for every thousand packs there. That is the likely cause, and it was not traced.
 
+## An archive of c7995528
+
+That release ran four validators and a mirror on MinIO, until it had 18,178 slots in 11,882 blocks and 748 packs. Two validators downloaded the log, one of them into a folder, and two only voted. It was then cut over, and started with `blocks_mb = 1`.
+
+All four gave the cue 10.7 s after the start, having received under 40 KB from their peers. None of the 748 packs was put again. A validator's `blocks/` fell from 10.1 to 0.7 MB.
+With the mirror and one validator killed, another rebuilt all 18,356 entries from the old packs, and they were what c7995528 had printed. `fsck` passed at all five.
+The mirror proved the first 3,220 slots in about two minutes. An offline mirror then served those from MinIO, and failed at the next.
+
 ## What is left
 
 - The blocks' budget is soft while the archive is down, since agreement is what frees all other room.

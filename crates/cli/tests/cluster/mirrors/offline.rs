@@ -252,22 +252,25 @@ fn blocks_that_a_mirror_has_missed_or_that_too_few_had_attested_to_are_proven_la
 #[test]
 fn an_archive_whose_proofs_or_batches_are_of_another_log_gives_no_entry_receipt_or_statement() {
     let [mut ours, mut theirs] = [(), ()].map(|()| Archived::new(1, 0));
+    ours.pay(3);
     theirs.pay(3);
     let forged_end = position(&theirs.answers[2]);
-    while ours.answers.last().is_none_or(|it| position(it) < forged_end) {
+    while position(ours.answers.last().unwrap()) < forged_end {
         ours.pay(1);
     }
     for archived in [&mut ours, &mut theirs] {
         archived.until_the_mirror_has(&["proofs"]);
         archived.switch_off();
     }
-    let (forged, period) = (theirs.cluster.path("copy/4"), theirs.period());
+    let forged = theirs.cluster.path("copy/4");
     let archive = format!("--archive={}", forged.display());
     assert!(ours.cluster.refusal(&["mirror", "--offline", &archive]).contains("is the archive of"));
 
     // A forger needs no key to give every pack its checksums, and the folder the right owner.
-    let paid = position(&theirs.answers[1]).to_string();
-    for (section, reason) in [("log", "no sound batch"), ("proofs", "does not verify")] {
+    // Empty batches are the same in both logs, so each try is about payments that its proofs name.
+    let tries = [("log", &ours, "no sound batch"), ("proofs", &theirs, "does not verify")];
+    for (section, proven, reason) in tries {
+        let (paid, period) = (position(&proven.answers[0]).to_string(), proven.period());
         let own = ours.cluster.path("copy/4").join(section);
         fs::remove_dir_all(&own).unwrap();
         fs::rename(forged.join(section), own).unwrap();
