@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, blob};
 use crate::{
-    Ack, Block, verify_acks, Addresses, Charter, Committee, Digest, Epoch, Handover, HandoverError, Member, Membership,
-    Mirrors, Node, NodeId, Operator, PartyLists, Payers, ProofError, Receipt, Seat, Sizes, Slot,
-    Terms, Thresholds, ValidatorId, Verifier,
+    Ack, Addresses, Block, Charter, Committee, Digest, Epoch, Handover, HandoverError, Member,
+    Membership, Mirrors, Node, NodeId, Operator, PartyLists, Payers, ProofError, Receipt, Seat,
+    Sizes, Slot, Terms, Thresholds, ValidatorId, Verifier, verify_acks,
 };
 
 /// What has happened since the founding, checked.

@@ -18,9 +18,7 @@ use parking_lot::Mutex;
 use tidelog_core::{
     Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicProof, TopicSlot,
 };
-use tidelog_protocol::retrieval::{
-    Certified, Entry, Event, Input, download_overhead, slot_bytes,
-};
+use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, download_overhead, slot_bytes};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 

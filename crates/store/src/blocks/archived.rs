@@ -7,22 +7,16 @@
 //! leaves a **wish**, and ask again once maintenance has fetched that.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
-    num::NonZeroUsize,
+    collections::BTreeMap,
     ops::Range,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, AtomicU64, Ordering::SeqCst},
-    },
+    sync::{Arc, atomic::Ordering::SeqCst},
 };
 
 use bytes::Bytes;
-use lru::LruCache;
-use parking_lot::Mutex;
 use rangemap::RangeSet;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, codec};
 
-use super::{Blocks, FOLDER, Reach, Row, row};
+use super::{Blocks, FOLDER, Reach, Row, overflow::Wish, row};
 use crate::{
     Error, Result,
     archive::{
@@ -39,51 +33,11 @@ use crate::{
 const ALWAYS_LOCAL: u64 = 256;
 /// A wish fetches the following blocks too, since most who ask go through the log in order.
 const FETCHED_AT_ONCE: u64 = 128;
-const FETCHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 /// A further wish is dropped. Whoever had it asks again.
 const MOST_WISHES: usize = 8;
 const ADOPTED_AT_ONCE: u64 = 4096;
 /// What the tag of a block covers beside its bytes.
 const PURPOSE: &[u8] = b"block";
-
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Wish {
-    Number(BlockNumber),
-    Holding(Slot),
-}
-
-/// What the block store knows of its budget, and has fetched.
-pub(super) struct Overflow {
-    /// The segments below are in the archive.
-    pub first_segment: AtomicU32,
-    /// The size of the others, once they have been measured.
-    pub bytes: Mutex<Option<u64>>,
-    /// A smaller budget would only have the newest blocks go round and round.
-    least_bytes: AtomicU64,
-    /// The segment that is in the archive, and that there was no room to delete.
-    uploaded: Mutex<Option<u32>>,
-    /// Where the archived blocks ended at the last look, by number and by slot.
-    end: Mutex<(u64, Slot)>,
-    wishes: Mutex<VecDeque<Wish>>,
-    fetched: Mutex<LruCache<BlockNumber, Arc<FullBlock>>>,
-}
-
-impl Overflow {
-    pub fn new() -> Self {
-        let (first_segment, bytes, least_bytes, uploaded, end, wishes) = Default::default();
-        let fetched = LruCache::new(FETCHED_BLOCKS).into();
-        Self { first_segment, bytes, least_bytes, uploaded, end, wishes, fetched }
-    }
-
-    pub fn fetched(&self, wish: Wish) -> Option<Arc<FullBlock>> {
-        let mut fetched = self.fetched.lock();
-        let number = match wish {
-            Wish::Number(number) => number,
-            Wish::Holding(slot) => *fetched.iter().find(|(_, it)| it.block.contains(slot))?.0,
-        };
-        fetched.get(&number).cloned()
-    }
-}
 
 impl Blocks {
     /// Like [`Self::get`], but it never waits for the archive. It fails with [`Error::NotAtHand`]

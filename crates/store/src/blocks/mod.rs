@@ -13,6 +13,7 @@
 //! Old blocks [move to the archive](archived), and a read of one may then wait for that.
 
 mod archived;
+mod overflow;
 
 use std::{
     collections::BTreeSet,
@@ -27,7 +28,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Rules, Slot, Timestamp};
 
-use self::archived::Overflow;
+use self::overflow::Overflow;
 use crate::{
     ArchiveKey, Error, Result,
     archive::packs::Packs,
