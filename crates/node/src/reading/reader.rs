@@ -385,17 +385,19 @@ impl Reader {
         topic: &[u8],
         mut slots: Vec<Slot>,
     ) -> Result<(BTreeMap<Slot, TopicProof>, bool), Stopped> {
+        let oldest = slots.iter().copied().min().unwrap_or(Slot(u64::MAX));
         let cut = move |stores: &LogStores| {
             let (mut room, all) = (RELAY_BYTES, slots.len());
             slots.retain(|slot| {
-                let length = stores.block_of(*slot).and_then(|it| Some(it.header(*slot)?.length));
+                let length =
+                    stores.stored_block_of(*slot).and_then(|it| Some(it.header(*slot)?.length));
                 let fits = room > 0;
                 room = room.saturating_sub(length.unwrap_or(0) as usize);
                 fits
             });
             (slots.len() < all, slots)
         };
-        let (is_cut, slots) = self.on_disk(cut).await?;
+        let (is_cut, slots) = self.on_index(oldest, cut).await?;
         Ok((self.ask_for_proofs(topic, slots).await, is_cut))
     }
 
