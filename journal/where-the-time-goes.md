@@ -124,6 +124,12 @@ These are one run each, of `firms-128` cut to 50 s and of `drop-128` cut to 95 s
 - The 280 batches of a second went through 76 to 117 lanes. So even small firms on a good day leave their homes on such machines, and each batch then waits for the slowest earlier one of its account.
 - These mirrors have no shards. Two of them lost 24 and 30% of their processors, and one stayed 15 s behind. The payee was 20 s behind, even while the other two were not. That is not traced.
 
+## The fourth question for many machines
+
+Written before the run. Gateways now keep to few lanes, [early tips](early-tips-in-the-drop.md) no longer stall on thin voters, a validator that is left behind asks one peer at a time, and mirrors download with less waste. With 32 validators on one machine, the drop then passes. Does it at 128, where a thin link has four times the control traffic? And where do 2 KB payments wait now?
+
+A quarter of `iso-128` on one machine misses too, but its chunks are four times as large for the same batch, so it cannot say what limits the full size. `iso-128` needs 203 machines. The shards' machines are given up as `firms-128` and `drop-128` need fewer.
+
 ## What stands in the way
 
 Only the median of a good day on even links is within twice the limit. No thread, disk or link of a typical machine was busy, so the next gains lie in how machines coordinate, in this order:
