@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Header, Height};
+use tidelog_core::{BlockNumber, Header, Height, View};
 use tidelog_protocol::wire::{
-    AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
 };
 
 use crate::harness::*;
@@ -61,14 +61,18 @@ fn an_early_tip_ends_below_a_batch_that_the_leader_lacks() {
 }
 
 #[test]
-fn when_votes_are_late_it_sends_the_certificates_after_and_pauses() {
+fn when_votes_are_late_it_proposes_again_shows_the_certificates_to_those_that_ask_and_pauses() {
     let (mut solo, lane) = leader(INSTANT);
     offer(&mut solo, lane[2]);
     announce(&mut solo, lane[2]);
     let answers = solo.wait(TIMEOUT * 3 / 4);
-    let message = Message::from(DispersalMessage::Certified(certificate(lane[2])));
-    assert!(answers.sent().any(|it| it.message == message && it.to == set(&OTHERS)));
+    let is_proposal = |message: &Message| matches!(message, Message::Agreement(it) if matches!(it.body, ViewMessage::Propose(_)));
+    assert!(answers.sent().any(|it| is_proposal(&it.message) && it.to == set(&OTHERS)));
     assert!(!answers.has_view_change());
+    let body = ViewMessage::WantCut(set(&[2]));
+    solo.send(1, AgreementMessage { instance: BlockNumber(3), view: View(0), body });
+    let shown = find!(solo.wait(INSTANT).said(), ViewMessage::Cut(_, shown) => shown.clone());
+    assert_eq!(shown, Some(vec![certificate(lane[2])]));
 
     solo.decide(3, &naming_itself(lane[2]), &[]);
     assert_eq!(proposed(&offer(&mut solo, lane[3])), None);
