@@ -13,7 +13,7 @@ and a search for public items without a caller found six small functions. So onl
 | mechanism | lines | what it costs users |
 | --- | ---: | --- |
 | The plain router's comparison of slow validators, its sampling of links, its retry budget, and its disbelief of refusers | 440 | A home that is up to 2 s slower than others keeps its load. What home has no room for may go to a validator on a thin link. Validators that keep dying can cause repeats of all that they had accepted, where the budget allowed a tenth of the load. |
-| Negotiating the legacy slots: three numbers in every message of retrieval, and a message with the acks of a release | 570 | In a cluster from before 0.3.0, a validator that only votes downloads the log up to its first signed payment or charter, once. |
+| Negotiating the legacy slots: three numbers in every message of retrieval, and a message with the acks of a release | 610 | In a cluster from before 0.3.0, a validator that only votes downloads the log up to its first signed payment or charter, once. |
 
 ### The router
 
@@ -55,4 +55,4 @@ so the first block that they cannot have made is a bound that all validators rea
 ## Circles of imports
 
 `core` had one circle through 50 files. Most of its arrows pointed at a few plain types that lived beside logic: `Thresholds`, `Protocol`, `ProofError`, the signatures and a payer's header. Each now has a file below its users.
-`api`, `net` and four of the simulator's five circles were untangled likewise. That cost about 200 lines of imports and headings, and removed none.
+`api`, `net` and the simulator were untangled likewise. That cost about 250 lines of imports and headings, and removed none.

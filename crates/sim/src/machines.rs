@@ -11,8 +11,6 @@ use std::time::Duration;
 use tidelog_net::Turns;
 use tidelog_protocol::wire::{Message, RecoveryMessage};
 
-use crate::network::Packet;
-
 /// What each kind of work takes a processor that nobody else uses.
 pub(crate) mod cost {
     use std::time::Duration;
@@ -80,10 +78,10 @@ pub struct Machine {
 }
 
 /// The work that a [`Machine`] has before it.
-pub(crate) struct Load {
+pub(crate) struct Load<P> {
     pub machine: Machine,
-    /// The messages for the orderer that have arrived.
-    pub inbox: Turns<Packet>,
+    /// The packets for the orderer that have arrived.
+    pub inbox: Turns<P>,
     /// When the processor will have done all that it has taken on.
     pub busy_until: Duration,
     /// When it was last idle.
@@ -95,7 +93,7 @@ pub(crate) struct Load {
     sending_until: Duration,
 }
 
-impl Load {
+impl<P> Load<P> {
     pub fn new(machine: Machine) -> Self {
         let (inbox, busy_until, busy_since, poll_at, worked, sending_until) = Default::default();
         Self { machine, inbox, busy_until, busy_since, poll_at, worked, sending_until }
@@ -111,7 +109,7 @@ impl Load {
     }
 
     /// The next message to handle before a poll that was due `now`.
-    pub fn next_message(&mut self, now: Duration) -> Option<Packet> {
+    pub fn next_message(&mut self, now: Duration) -> Option<P> {
         (self.busy_until < now + LONGEST_WITHOUT_POLL).then(|| self.inbox.pop())?
     }
 

@@ -9,8 +9,6 @@ use petgraph::graphmap::DiGraphMap;
 
 use crate::graph::Crate;
 
-/// The crates that still have circles. Every other crate is checked, and so is any new one.
-const WITH_CIRCLES: [&str; 1] = ["sim"];
 /// The modules of `protocol` in which a mistake can break a promise.
 const RULES: [&str; 7] =
     ["dispersal", "agreement", "ledger", "recovery", "handover", "retrieval", "mirroring"];
@@ -58,12 +56,7 @@ fn imports_run_one_way() {
     for folder in crates.read_dir().unwrap() {
         let name = folder.unwrap().file_name().into_string().unwrap();
         let parsed = Crate::parse(&crates.join(&name).join("src"));
-        let circles = circles(&parsed);
-        if !WITH_CIRCLES.contains(&&*name) {
-            faults.extend(circles.iter().map(|circle| format!("{name} has {circle}")));
-        } else if circles.is_empty() {
-            faults.push(format!("{name} has no circle any more: take it out of WITH_CIRCLES"));
-        }
+        faults.extend(circles(&parsed).iter().map(|circle| format!("{name} has {circle}")));
         if name == "protocol" {
             for layer in RULES.into_iter().chain(["policy", "wire"]) {
                 assert!(parsed.modules.contains_key(&vec![layer.into()]), "no module {layer}");

@@ -1,74 +1,22 @@
 //! Gateways: the real [`Payer`] machine, with a folder in memory that is always durable, and forgets
 //! each key as soon as it may.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use tidelog_chain::{
-    Action, Age, Answer, Backlog, CallId, Config, KeyHash, Output, Payer, Preceding, Reach,
-    Request, Retention, Role, Signing, Tip,
+    Action, Backlog, Config, KeyHash, Output, Payer, Request, Retention, Role, Tip,
 };
 use tidelog_core::{
-    Account, CarryEvent, Digest, KeyNumber, PayerHeader, Position, Slot, ValidatorId, ViewKeyring,
+    Account, CarryEvent, Digest, KeyNumber, Position, Slot, ValidatorId, ViewKeyring,
 };
 
+use super::gateway_state::{Gateway, GatewayId, Reply, read_view_keys};
 use super::{Happening, World};
-use crate::chains::Outcome;
 use crate::clocks::shifted;
-use crate::payers::{add_view_keys, signer};
-
-/// Names a gateway from one start to its end. It is also its name as a client of the validators.
-pub(crate) type GatewayId = u64;
-
-/// What reaches a gateway.
-pub(super) enum Reply {
-    Event(CallId, CarryEvent),
-    Answer(CallId, Answer),
-    Failure(CallId),
-    Timeout,
-}
-
-/// A clone is the same machine, resumed from a snapshot of its memory.
-#[derive(Clone)]
-pub(crate) struct Gateway {
-    pub config: Config,
-    pub machine: Payer,
-    pub outcomes: BTreeMap<KeyHash, Outcome>,
-    /// Those that it has sent, whether or not they count, each with the role that it had before.
-    pub takeovers: HashMap<PayerHeader, Role>,
-    /// By how many milliseconds its wall clock is ahead.
-    clock_error: i64,
-    tip: Option<Tip>,
-    /// For each link, the slot after it, the running time at which it was read, and its age then.
-    links: VecDeque<(Slot, Duration, Age)>,
-    signings: Vec<Signing>,
-    /// When it is next told the time.
-    alarm: Duration,
-}
-
-impl Gateway {
-    fn has_old_link(&self) -> bool {
-        self.links.front().is_some_and(|(end, at, age)| {
-            self.machine.horizon().may_lack(*end, age.after(self.machine.running_time() - *at))
-        })
-    }
-
-    /// Forgets its oldest link, and returns how many keys that had.
-    fn forget(&mut self, now: Duration) -> usize {
-        let Some((first_slot, ..)) = self.links.pop_front() else { return 0 };
-        let reach = Reach { first_slot, preceding: Preceding::Expired, is_cramped: false };
-        self.machine.handle_folder(now, reach, u64::MAX);
-        self.outcomes.extract_if(.., |_, (position, _)| position.slot < first_slot).count()
-    }
-}
-
-/// Gives a gateway the view keys that its payer has in the charters that it knows.
-fn read_view_keys(Config { cluster, signer, view_keys, .. }: &Config) {
-    let payer = cluster.rules().payers.name(signer.account()).expect("it is listed");
-    add_view_keys(view_keys, &**cluster, payer);
-}
+use crate::payers::signer;
 
 impl World {
     /// Starts a gateway of `account` on an empty folder, with the key of that `number`.

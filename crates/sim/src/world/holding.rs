@@ -6,23 +6,9 @@ use tidelog_core::{Header, Slot};
 use tidelog_protocol::Write;
 use tidelog_store::{Held, Judged, Store};
 
-use super::{Host, World};
+use super::World;
+use super::host_state::{Holding, Host};
 use crate::network::HostId;
-
-/// What one disk must hold.
-#[derive(Default)]
-pub(crate) struct Holding {
-    /// The chunks that it has stored since it was last harmed.
-    chunks: Vec<Header>,
-    /// The ordered batches that it voted for and then got whole, or whose chunks a harm may have hit.
-    in_doubt: Vec<(Slot, Header)>,
-    /// The batches that it voted for and that were parked when a harm may have hit their chunks.
-    parked_in_doubt: Vec<Header>,
-    /// It was damaged while it ran, so what it writes now may be lost as well.
-    pub writes_to_damaged_files: bool,
-    /// The prefix that it has signed for an earlier program's release, and whose verdicts it must keep.
-    pub signed: Slot,
-}
 
 impl World {
     /// Notes the chunks among an honest host's durable `writes`.

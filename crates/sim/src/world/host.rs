@@ -6,180 +6,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use tidelog_core::{Epoch, Keychain, Signer, Slot, Timestamp, ValidatorId};
-use tidelog_node::Gate;
+use tidelog_core::{Keychain, Slot};
 use tidelog_node::ordering;
 use tidelog_node::reading::LogStores;
-use tidelog_protocol::retrieval;
-use tidelog_protocol::wire::WitnessStamp;
-use tidelog_protocol::{
-    Input, Ordering, Releases, Retriever, Retrieving, Setup, Step, Summary, Testimony, VotingState,
-};
-use tidelog_store::{FolderArchive, Found, MemoryDisk, Store};
+use tidelog_protocol::{Input, Ordering, Retriever, Setup, Testimony, VotingState, retrieval};
+use tidelog_store::{FolderArchive, Found, Store};
 
-use super::holding::Holding;
-use super::off_disk::OffDisk;
-use super::tasks::Stall;
-use super::{Alarm, Turn, World};
-use crate::Shape;
-use crate::lies::Misbehaviour;
+use super::alarm::Alarm;
+use super::host_state::{Host, Pipeline, Process};
+use super::{Turn, World};
 use crate::machines::Load;
 use crate::network::HostId;
-use crate::vault::HeldKeys;
-use crate::witness::{Watched, Witness};
 
 /// How often a validator that cannot read or write tries its disk again.
 const RETRY: Duration = Duration::from_millis(500);
-
-pub(crate) struct Host {
-    pub id: ValidatorId,
-    pub disk: Arc<MemoryDisk>,
-    pub off_disk: Option<OffDisk>,
-    /// The longest that a sync takes.
-    pub sync_time: Duration,
-    /// How long a write to its witness takes.
-    pub witness_time: Duration,
-    pub stall: Option<Stall>,
-    /// The setting with which it starts next, and with which it runs.
-    pub vote_only: bool,
-    /// `None` for an honest host.
-    pub misbehaviour: Option<Misbehaviour>,
-    pub witness: Witness,
-    pub holding: Holding,
-    /// Its disk has at some time been wiped, rolled back or damaged.
-    pub harmed: bool,
-    /// It has an old disk, and has not shown yet whether it will notice.
-    pub rolled_back: bool,
-    /// It has gone on from an old disk that no witness could expose, and so counts as a liar.
-    pub has_missed_a_roll_back: bool,
-    /// It has been given an empty disk, and has not said yet that it is restored.
-    pub restoring: bool,
-    /// It has been started, though perhaps its disk has not let a process come up yet.
-    pub switched_on: bool,
-    /// How many orderers it has had. Each forgets what its clients were still waiting for.
-    pub orderers: u32,
-    /// Its key files and the epoch of its last orderer, if the cluster hands over.
-    pub keychain: Option<Arc<HeldKeys>>,
-    pub epoch: Option<Epoch>,
-    pub(super) signer: Arc<Watched>,
-    /// The number of its incarnation, which rises at every stop.
-    pub(super) incarnation: u32,
-    pub(super) process: Option<Process>,
-}
-
-pub(super) struct Process {
-    pub store: Arc<Store>,
-    pub stores: LogStores,
-    /// A process has a clock of its own, which starts at zero.
-    pub started: Duration,
-    /// `None` between a failed commit and the reopening.
-    pub orderer: Option<Box<dyn Ordering>>,
-    pub orderer_alarm: Alarm,
-    /// The true time of the first input that the orderer has had since its last poll.
-    pub woken_at: Option<Timestamp>,
-    /// What its witness has said, if it has been read or there is none.
-    pub testimony: Option<Testimony>,
-    /// Its witness while that works, and the bucket that was read.
-    pub gate: Option<(Gate, Arc<MemoryDisk>)>,
-    pub pipeline: Pipeline,
-    /// A harmed validator's state as of its last step. The orderer may have had input since.
-    pub stepped_state: Option<VotingState>,
-    pub retriever: Box<dyn Retrieving>,
-    pub retriever_alarm: Alarm,
-    /// The slot that readers must be given next.
-    pub next_slot: Slot,
-    /// The length of its newest checkpoint with f + 1 acks.
-    pub certified: Slot,
-    /// The slots that readers were given again, rebuilt from peers.
-    pub recalled: BTreeSet<Slot>,
-}
-
-/// One orderer's steps on their way through the disk and the witness.
-#[derive(Default)]
-pub(super) struct Pipeline {
-    /// The steps that wait for the disk. While there are any, a sync is scheduled or under way.
-    pub unsynced: Vec<Step>,
-    /// So many of those are written, and wait out the [time of their syncs](Shape::time_of_each_sync).
-    pub syncing: usize,
-    pub releases: Releases,
-    /// The stamp that is on its way to the witness.
-    pub covering: Option<WitnessStamp>,
-    /// What the orderer is to be told before its next poll, or at once if it `awaits_cover`.
-    pub covered: Option<Input>,
-    pub awaits_cover: bool,
-}
-
-impl Host {
-    pub(super) fn found(
-        shape: &Shape,
-        signer: Arc<Watched>,
-        liars: &Misbehaviour,
-        seed: u64,
-    ) -> Self {
-        let id = signer.id();
-        let disk = Arc::new(MemoryDisk::new(seed));
-        ordering::create(disk.clone(), &shape.settings(id)).expect("a new disk takes writes");
-        Self {
-            id,
-            disk,
-            off_disk: shape.has_witnesses.then(|| OffDisk::new(shape, id)),
-            sync_time: shape.sync_time,
-            witness_time: shape.witness_time,
-            stall: None,
-            vote_only: shape.vote_only.contains(&id),
-            misbehaviour: shape.liars.contains(&id).then(|| liars.accomplice(seed)),
-            witness: Witness::default(),
-            holding: Holding::default(),
-            harmed: false,
-            rolled_back: false,
-            has_missed_a_roll_back: false,
-            restoring: false,
-            switched_on: false,
-            orderers: 0,
-            keychain: None,
-            epoch: None,
-            signer,
-            incarnation: 0,
-            process: None,
-        }
-    }
-
-    pub fn is_running(&self) -> bool {
-        self.process.is_some()
-    }
-
-    pub(super) fn has_orderer(&self) -> bool {
-        self.process.as_ref().is_some_and(|process| process.orderer.is_some())
-    }
-
-    pub fn summary(&self) -> Option<Summary> {
-        Some(self.process.as_ref()?.orderer.as_ref()?.summary())
-    }
-
-    pub fn is_restored(&self) -> bool {
-        self.summary().zip(self.stores()).is_some_and(|(summary, stores)| {
-            summary.state == VotingState::Voting
-                && stores.unrestored(&summary, self.retrieved()) == 0
-                && stores.lost_recent_block(&summary).is_none()
-        })
-    }
-
-    pub fn retrieved(&self) -> Slot {
-        self.process.as_ref().map_or(Slot(0), |process| process.next_slot)
-    }
-
-    pub fn certified(&self) -> Slot {
-        self.process.as_ref().map_or(Slot(0), |process| process.certified)
-    }
-
-    pub(super) fn recalled(&self, slot: Slot) -> bool {
-        self.process.as_ref().is_some_and(|process| process.recalled.contains(&slot))
-    }
-
-    pub fn stores(&self) -> Option<&LogStores> {
-        self.process.as_ref().map(|process| &process.stores)
-    }
-}
 
 impl World {
     /// Starts the host's process unless it runs. On a disk that fails, it keeps trying.

@@ -1,29 +1,12 @@
 //! Answers to a validator's earlier processes, which reach a later one at the worst moment: just when
 //! that has used the same id for a request to the same peer (rule R10).
 
-use std::collections::BTreeMap;
-
 use rand::seq::IteratorRandom;
 use tidelog_core::ValidatorId;
-use tidelog_protocol::wire::retrieval::{Envelope, Message, RequestId};
+use tidelog_protocol::wire::retrieval::{Envelope, Message};
 
 use super::World;
 use crate::network::HostId;
-
-/// All that has been answered to one host.
-pub(crate) struct LateAnswers {
-    asker: HostId,
-    /// For each peer and id, the parts that each of the asker's incarnations was sent.
-    parts: BTreeMap<(HostId, RequestId), BTreeMap<u32, Vec<Envelope>>>,
-    /// How many have been sent again.
-    pub sent: u64,
-}
-
-impl LateAnswers {
-    pub fn to(asker: HostId) -> Self {
-        Self { asker, parts: BTreeMap::new(), sent: 0 }
-    }
-}
 
 impl World {
     /// Notes what `host` sends. If that is a request, returns an old answer with its id.

@@ -5,25 +5,17 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tidelog_core::{Batch, Digest, Lease, NodeId};
+use tidelog_core::{Batch, Lease, NodeId};
 use tidelog_protocol::wire::HandoverMessage;
 use tidelog_protocol::{Input, retrieval};
 
-use super::{Host, Turn, World};
-use crate::Request;
+use super::host_state::{HandingOn, Host};
+use super::{Turn, World};
 use crate::network::{HostId, Packet, Payload};
 
 const CALL_EVERY: Duration = Duration::from_secs(1);
 /// How long it waits for a slot before it hands a batch on again.
 const PATIENCE: Duration = Duration::from_secs(10);
-
-/// A left-over batch that another validator has been given.
-#[derive(Debug)]
-pub(super) struct HandingOn {
-    root: Digest,
-    request: Request,
-    until: Duration,
-}
 
 impl Host {
     /// Whether it knows that it has lost its seat, and holds nothing that it has yet to hand on.

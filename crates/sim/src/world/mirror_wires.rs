@@ -2,36 +2,11 @@
 
 use tidelog_core::{Epoch, NodeId, Peer, codec};
 use tidelog_protocol::wire::retrieval::{Envelope, Message};
-use tidelog_protocol::wire::{FeedAnswer, FeedRequest};
 use tidelog_protocol::{Input, retrieval};
 
+use super::mirror_state::{MirrorPacket, MirrorPayload};
 use super::{Happening, World};
 use crate::network::HostId;
-
-#[derive(Clone, Debug)]
-pub(super) enum MirrorPayload {
-    /// These two come with their sender's epoch.
-    Request(u64, FeedRequest),
-    Answer(u64, FeedAnswer),
-    Bulk(Envelope),
-}
-
-#[derive(Clone)]
-pub(super) struct MirrorPacket {
-    from: Peer,
-    to: Peer,
-    connection: u32,
-    payload: MirrorPayload,
-}
-
-/// The bytes that one node has sent another, of which at least one is a mirror.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MirrorTraffic {
-    /// Answers of the feed.
-    pub feed: usize,
-    /// Answers of retrieval.
-    pub bulk: usize,
-}
 
 /// A mirror's id follows the numbers of all hosts. Of two twins, it reaches only the first.
 fn place(peer: Peer) -> HostId {

@@ -5,101 +5,19 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot};
+use tidelog_core::{Epoch, FullBlock, NodeId, Peer};
 use tidelog_node::ordering::{follow, stage};
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval::{self, Job, Task, Transfer};
-use tidelog_protocol::{Event, Input, Ordering, Retriever, Retrieving, Step};
-use tidelog_store::{Commit, FolderArchive, Maintenance, MemoryDisk, Settings, Store};
+use tidelog_protocol::{Event, Input, Ordering, Retriever, Retrieving};
+use tidelog_store::{Commit, FolderArchive, Maintenance, Settings, Store};
 
-use super::mirror_wires::MirrorPayload;
-use super::{Alarm, Happening, World};
-use crate::Shape;
-use crate::lies::Misbehaviour;
-use crate::vault::Vault;
+use super::mirror_state::{Mirror, MirrorPayload, MirrorProcess, MirrorTurn};
+use super::{Happening, World};
 
 /// How long after its disk has failed a mirror is started again.
 const RETRY: Duration = Duration::from_millis(500);
 const CHORES_EVERY: Duration = Duration::from_millis(400);
-
-pub(crate) struct Mirror {
-    pub id: NodeId,
-    pub disk: Arc<MemoryDisk>,
-    pub(super) keychain: Arc<Vault>,
-    /// The newest epoch whose proofs that disk has, unless it has none.
-    pub stored_epoch: Option<Epoch>,
-    /// An old copy of the disk, to roll back to.
-    pub backup: Option<MemoryDisk>,
-    /// Where its log is to begin, if that is empty at its next start.
-    pub from: Slot,
-    /// `None` for an honest mirror.
-    pub misbehaviour: Option<Misbehaviour>,
-    /// The peers that it cannot reach.
-    pub cut_off: Vec<Peer>,
-    pub switched_on: bool,
-    /// It rises at every stop.
-    pub incarnation: u32,
-    pub process: Option<MirrorProcess>,
-}
-
-pub(crate) struct MirrorProcess {
-    pub stores: LogStores,
-    /// The follower's.
-    pub epoch: Epoch,
-    pub follower: Box<dyn Ordering>,
-    pub retriever: Box<dyn Retrieving>,
-    started: Duration,
-    alarm: Alarm,
-    /// The steps that wait for the disk. While there are any, a sync is scheduled.
-    unsynced: Vec<Step>,
-}
-
-pub(super) enum MirrorTurn {
-    Start,
-    Poll,
-    Sync,
-    Job(Job),
-    Maintenance,
-}
-
-impl Mirror {
-    /// The mirrors of `shape`, with empty disks.
-    pub(super) fn all(shape: &Shape, liars: &Misbehaviour) -> Vec<Self> {
-        let vault = std::cell::LazyCell::new(|| Vault::new(shape));
-        let mirror = |id: NodeId| {
-            let seed = shape.seed ^ u64::from(id.0) << 48;
-            Self {
-                id,
-                disk: Arc::new(MemoryDisk::new(seed)),
-                keychain: vault.clone(),
-                stored_epoch: None,
-                backup: None,
-                from: Slot(0),
-                misbehaviour: shape.lying_mirrors.contains(&id).then(|| liars.accomplice(seed)),
-                cut_off: Vec::new(),
-                switched_on: false,
-                incarnation: 0,
-                process: None,
-            }
-        };
-        shape.mirror_ids().map(mirror).collect()
-    }
-
-    pub fn epoch_number(&self) -> Option<u64> {
-        self.process.as_ref().map(|it| it.epoch.number())
-    }
-
-    pub fn retrieved(&self) -> Slot {
-        self.process.as_ref().map_or(Slot(0), |it| it.retriever.retrieved())
-    }
-
-    /// Whether it has all that it is to have of the slots before `end`, and knows of no damage.
-    pub fn has_caught_up(&self, end: Slot) -> bool {
-        self.process.as_ref().is_some_and(|MirrorProcess { stores, follower, .. }| {
-            self.retrieved() >= end && stores.unrestored(&follower.summary(), self.retrieved()) == 0
-        })
-    }
-}
 
 impl World {
     pub fn mirror(&self, id: NodeId) -> &Mirror {

@@ -3,12 +3,17 @@
 //! Each thing that a real validator does on a thread of its own is an event here: a poll, a sync, a
 //! slow task, maintenance. Events happen one at a time, in an order that only the seed decides.
 
+mod alarm;
 mod epochs;
+mod gateway_state;
 mod gateways;
 mod holding;
 mod host;
+mod host_state;
+mod late_answer_state;
 mod late_answers;
 mod leavers;
+mod mirror_state;
 mod mirror_wires;
 mod mirrors;
 mod miscoded;
@@ -31,18 +36,9 @@ use tidelog_protocol::StreamId;
 use tidelog_protocol::retrieval::{Input, Job};
 use tidelog_protocol::wire::WitnessStamp;
 
-pub(crate) use self::gateways::GatewayId;
-use self::gateways::{Gateway, Reply};
-pub(crate) use self::host::Host;
-pub(crate) use self::late_answers::LateAnswers;
-use self::leavers::HandingOn;
-use self::mirror_wires::MirrorPacket;
-pub use self::mirror_wires::MirrorTraffic;
-use self::mirrors::MirrorTurn;
-pub(crate) use self::mirrors::{Mirror, MirrorProcess};
-pub(crate) use self::off_disk::OffDisk;
-use self::ports::{AtPort, Call};
-pub(crate) use self::tasks::Stall;
+use self::gateway_state::{AtPort, Call, Gateway, Reply};
+use self::host_state::HandingOn;
+use self::mirror_state::{MirrorPacket, MirrorTurn};
 use crate::Shape;
 use crate::audit::Audit;
 use crate::keys::Keys;
@@ -51,6 +47,14 @@ use crate::network::{HostId, Network, Packet};
 use crate::scheduler::Scheduler;
 use crate::truth::Truth;
 use crate::witness::Watched;
+
+pub(crate) use self::gateway_state::GatewayId;
+pub(crate) use self::host_state::Host;
+pub(crate) use self::host_state::OffDisk;
+pub(crate) use self::host_state::Stall;
+pub(crate) use self::late_answer_state::LateAnswers;
+pub use self::mirror_state::MirrorTraffic;
+pub(crate) use self::mirror_state::{Mirror, MirrorProcess};
 
 enum Happening {
     Arrival(Packet),
@@ -275,32 +279,5 @@ impl World {
     /// When a thread that was just woken gets to run. More input may reach it first.
     fn soon(&mut self) -> Duration {
         self.within(self.network.conditions.latency / 4)
-    }
-}
-
-/// When a state machine is next polled.
-#[derive(Default)]
-struct Alarm {
-    woken: bool,
-    timer: Duration,
-    /// How many polls in a row have asked for another at the same instant.
-    spins: u32,
-}
-
-impl Alarm {
-    /// Notes that input has come, and says whether that calls for a poll.
-    fn wake(&mut self) -> bool {
-        !std::mem::replace(&mut self.woken, true)
-    }
-
-    /// Notes a poll, and says when to poll for the new deadline unless that is seen to.
-    fn set(&mut self, now: Duration, deadline: Duration) -> Option<Duration> {
-        self.woken = false;
-        self.spins = if deadline <= now { self.spins + 1 } else { 0 };
-        assert!(self.spins < 1000, "a state machine spins without time passing");
-        (self.timer <= now || deadline < self.timer).then(|| {
-            self.timer = deadline.max(now);
-            self.timer
-        })
     }
 }

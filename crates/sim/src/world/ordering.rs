@@ -11,8 +11,8 @@ use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, Write, retrieval};
 use tidelog_store::{Commit, Error};
 
-use super::host::{Host, Process};
-use super::mirror_wires::MirrorPayload;
+use super::host_state::{Host, Process};
+use super::mirror_state::MirrorPayload;
 use super::{Turn, World};
 use crate::machines::{cost, cost_of, costing};
 use crate::network::{HostId, Packet, Payload};

@@ -9,14 +9,14 @@ use std::time::Duration;
 use rand::RngExt;
 use tidelog_chain::{Action, Answer, CallId, Question};
 use tidelog_core::{
-    CarryEvent, ChainPage, ChainQuery, CountedBatch, Counting, Digest, DropReason, OrderProof,
-    PayerHeader, SignedBatch, Slot,
+    CarryEvent, ChainPage, ChainQuery, Counting, Digest, DropReason, OrderProof, PayerHeader,
+    SignedBatch, Slot,
 };
 use tidelog_node::ordering::{find_counted, list_chain};
 use tidelog_protocol::retrieval::{self, Entry};
 use tidelog_protocol::{CarryNews, CheckedBatch, Event, Input, StreamId, VotingState};
 
-use super::gateways::Reply;
+use super::gateway_state::{AtPort, Call, Owed, Reply};
 use super::{Happening, World};
 use crate::network::HostId;
 
@@ -24,35 +24,6 @@ use crate::network::HostId;
 const LATENCY: Duration = Duration::from_millis(5);
 /// How often a stream is advised, and a proof or a batch is asked for again.
 const TEND_EVERY: Duration = Duration::from_millis(250);
-
-/// What happens at a port.
-pub(super) enum AtPort {
-    Act(Action),
-    Tend(CallId),
-    /// All connections of the client have closed.
-    Gone,
-}
-
-pub(super) struct Call {
-    host: HostId,
-    orderer: u32,
-    /// The batches that have come, if it is a stream.
-    headers: Option<BTreeMap<Digest, PayerHeader>>,
-    /// Those that the orderer has called parked, and not yet ordered.
-    parked: Vec<Digest>,
-    /// The sum of their lengths.
-    received: u64,
-    owed: Vec<(Slot, Owed)>,
-}
-
-/// An answer that waits for something about a slot.
-enum Owed {
-    Carried(Digest),
-    List(Vec<CountedBatch>),
-    Order,
-    /// It waits for the proof, and then for the batch.
-    Batch(Option<Box<OrderProof>>),
-}
 
 impl World {
     pub fn new_client(&mut self) -> u64 {

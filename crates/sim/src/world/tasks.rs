@@ -6,32 +6,9 @@ use std::time::Duration;
 use rand::RngExt;
 use tidelog_protocol::retrieval::{Job, Task};
 
-use super::{Host, Turn, World};
+use super::host_state::Host;
+use super::{Turn, World};
 use crate::network::HostId;
-
-/// A time in which some of a host's threads are busy with other things.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Stall {
-    pub until: Duration,
-    /// For each kind of task: the share that is late, and by how much at most.
-    pub judging: (f64, Duration),
-    pub writing: (f64, Duration),
-    pub reading: (f64, Duration),
-}
-
-impl Stall {
-    fn lateness(&self, task: &Task) -> (f64, Duration) {
-        match task {
-            Task::Judge(_) => self.judging,
-            Task::Append(_) | Task::Repair(_) | Task::KeepShares(_) | Task::Backfill(_) => {
-                self.writing
-            }
-            Task::Serve(..) | Task::LookUp(_) | Task::Survey(..) | Task::FindBare(_) => {
-                self.reading
-            }
-        }
-    }
-}
 
 impl World {
     pub(super) fn begin_job(&mut self, host: HostId, job: Job) {

@@ -9,7 +9,7 @@ use tidelog_protocol::wire::Message;
 use tidelog_protocol::wire::retrieval::Envelope;
 use tidelog_protocol::{Input, retrieval};
 
-use super::mirror_wires::MirrorPayload;
+use super::mirror_state::MirrorPayload;
 use super::{Happening, Turn, World};
 use crate::Signatures;
 use crate::network::{HostId, ObstacleId, Packet, Payload};
