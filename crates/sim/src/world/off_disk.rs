@@ -1,4 +1,5 @@
-//! A host's witness (rule X18): a bucket that outlives its disk, behind the real [`Gate`].
+//! A host's witness (rule X18): a bucket that outlives its disk, behind the real
+//! [`Gate`](tidelog_node::Gate).
 
 use std::time::Duration;
 

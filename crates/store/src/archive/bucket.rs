@@ -2,7 +2,9 @@
 //!
 //! `docs/storage.md` says what is asked of the server.
 
+mod note_state;
 mod notes;
+mod operations;
 mod trial;
 
 use std::{
@@ -25,26 +27,22 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-use self::{
-    notes::{Notes, Writing},
-    trial::Conditional,
-};
+use self::{note_state::Notes, trial::Conditional};
 use super::{
-    Archive, NoteTrouble,
     bucket_answers::{
         has_checksum_of, is_not_implemented, is_throttled, not_the_bucket, proves_absence,
     },
     bucket_settings,
     patience::{Patience, SILENCE, longest_wait},
 };
-use crate::{Error, Result, format::MAGIC};
+use crate::{Error, Result};
 
 /// More than any pack or listing has.
 const LARGEST_ANSWER: usize = 16_000_000;
 /// How long a put with a condition waits for a server that limits the writes to one object.
 const THROTTLED_FOR: Duration = Duration::from_secs(3);
 
-/// An [`Archive`] in a bucket. Each validator needs a prefix of its own.
+/// An [`Archive`](super::Archive) in a bucket. Each validator needs a prefix of its own.
 pub struct BucketArchive {
     /// The client for all but uploads, which gives up on [`SILENCE`].
     requests: Arc<dyn ObjectStore>,
@@ -52,7 +50,7 @@ pub struct BucketArchive {
     uploads: Arc<dyn ObjectStore>,
     location: String,
     patience: Patience,
-    /// What [`Archive::replace`] has last put under each name, and the version that the server gave it.
+    /// What `replace` has last put under each name, and the version that the server gave it.
     replaced: Mutex<BTreeMap<String, (Bytes, PutResult)>>,
     notes: Mutex<Notes>,
     /// Whether the server keeps the conditions of puts, once a [`trial`] has settled that. If it does,
@@ -220,7 +218,7 @@ impl Conditional for BucketArchive {
                 Err(Precondition { .. } | AlreadyExists { .. }) => return Ok(None),
                 Err(error) if is_not_implemented(&error) => return Ok(None),
                 Err(error) if is_throttled(&error) && Instant::now() < end => {
-                    thread::sleep(notes::PAUSE)
+                    thread::sleep(note_state::PAUSE)
                 }
                 outcome => return outcome.map(Some).map_err(with_root_cause),
             }
@@ -245,125 +243,6 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
         return error;
     }
     io::Error::new(error.kind(), format!("{error}: {root}"))
-}
-
-impl Archive for BucketArchive {
-    fn location(&self) -> String {
-        self.location.clone()
-    }
-
-    fn put(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        self.upload(name, bytes, PutMode::Overwrite)?.map(drop).map_err(with_root_cause)
-    }
-
-    /// It takes one conditional put if `old` was put by this. Otherwise it reads first.
-    fn replace(&self, name: &str, old: Option<&Bytes>, new: Bytes) -> io::Result<bool> {
-        let known = self.replaced.lock().remove(name).filter(|(bytes, _)| Some(bytes) == old);
-        let (found, unchanged) = match known {
-            Some((bytes, version)) => (Some(bytes), PutMode::Update(version.into())),
-            None => self.download(name)?,
-        };
-        if found.as_ref() != old {
-            return Ok(false);
-        }
-        let answer = match self.put_if(name, &new, unchanged)? {
-            Some(answer) => answer,
-            None if self.keeps_conditions() || self.get(name)?.as_ref() != old => {
-                return Ok(false);
-            }
-            // Some servers refuse even a true condition.
-            None => self.upload(name, new.clone(), PutMode::Overwrite)?.map_err(with_root_cause)?,
-        };
-        self.replaced.lock().insert(name.to_owned(), (new, answer));
-        Ok(true)
-    }
-
-    fn replace_note(
-        &self,
-        name: &str,
-        old: Option<&Bytes>,
-        note_with: &dyn Fn(u64) -> Bytes,
-        patience: Duration,
-    ) -> io::Result<Option<Bytes>> {
-        let new = note_with(notes::nonce());
-        let writing = Writing {
-            bucket: self,
-            name,
-            old,
-            new: &new,
-            was_throttled: false,
-            is_forbidden: false,
-        };
-        Ok(writing.run(patience)?.then_some(new))
-    }
-
-    fn note_trouble(&self) -> Option<NoteTrouble> {
-        self.notes.lock().trouble()
-    }
-
-    fn require_conditions(&self) -> io::Result<()> {
-        let verdict = match self.verdict.get() {
-            Some(verdict) => *verdict,
-            None => trial::run(self)?,
-        };
-        // A lost answer can look like a flaw, so a trial that has left nothing behind is repeated.
-        if matches!(verdict, Ok(()) | Err(trial::Flaw::CreatesOnIfMatch)) {
-            _ = self.verdict.set(verdict);
-        }
-        verdict.map_err(|flaw| {
-            io::Error::new(io::ErrorKind::Unsupported, format!(
-                "the bucket does not keep the conditions of puts, so an old process or a late put \
-                 could undo its note: it {flaw}. Upgrade its server, or name a `witness.folder`, \
-                 and restart this validator"
-            ))
-        })
-    }
-
-    fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {
-        match self.upload(name, bytes.clone(), PutMode::Create)? {
-            Err(object_store::Error::AlreadyExists { .. }) => {
-                let refusal = || not_the_bucket("the put was refused, but no object is in its way");
-                self.get(name)?.map(drop).ok_or_else(refusal)
-            }
-            Err(error) if is_not_implemented(&error) => match self.get(name)? {
-                Some(_) => Ok(()),
-                None => self.put(name, bytes),
-            },
-            outcome => outcome.map(drop).map_err(with_root_cause),
-        }
-    }
-
-    fn get(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let (answer, _) = self.download(name)?;
-        if let Some(bytes) = answer.as_ref().filter(|bytes| !bytes.starts_with(MAGIC)) {
-            let (folder, last_part) = name.rsplit_once('/').unwrap_or(("", name));
-            if !self.sizes(folder)?.contains(&(last_part.to_owned(), bytes.len() as u64)) {
-                return Err(not_the_bucket("the answer is not the object that the bucket lists"));
-            }
-        }
-        Ok(answer)
-    }
-
-    fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let found = self.listing(folder)?;
-        let paths =
-            found.objects.iter().map(|object| &object.location).chain(&found.common_prefixes);
-        // Consoles, and servers that keep objects as files, list an empty object for the folder itself.
-        let inside = paths.filter(|path| **path != Path::from(folder));
-        let mut names: Vec<_> = inside.filter_map(Path::filename).map(str::to_owned).collect();
-        names.sort();
-        names.dedup();
-        Ok(names)
-    }
-
-    fn sizes(&self, folder: &str) -> io::Result<Vec<(String, u64)>> {
-        let objects = self.listing(folder)?.objects.into_iter();
-        Ok(objects.filter_map(|it| Some((it.location.filename()?.to_owned(), it.size))).collect())
-    }
-
-    fn is_remote(&self) -> bool {
-        true
-    }
 }
 
 impl Drop for BucketArchive {

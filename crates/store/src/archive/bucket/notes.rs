@@ -18,9 +18,13 @@ use std::{
 use bytes::Bytes;
 use object_store::{ObjectStore, PutMode, PutResult, path::Path};
 
-use super::{BucketArchive, with_root_cause};
+use super::{
+    BucketArchive,
+    note_state::{PAUSE, THROTTLED_WRITES},
+    with_root_cause,
+};
 use crate::archive::{
-    Archive, NoteTrouble,
+    Archive,
     bucket_answers::{has_checksum_of, is_not_implemented, is_throttled},
     patience::SILENCE,
 };
@@ -29,27 +33,6 @@ use crate::archive::{
 const SHORTEST_LIMIT: Duration = Duration::from_secs(1);
 /// A call may be this many times slower than the last that worked.
 const SLOWDOWN: u32 = 4;
-/// Between two attempts, but for the first two.
-pub(super) const PAUSE: Duration = Duration::from_millis(100);
-/// So many more throttled writes than free ones show a limit on the object's rate.
-const THROTTLED_WRITES: u32 = 4;
-
-/// What the writes of notes so far have shown of the server.
-#[derive(Default)]
-pub(super) struct Notes {
-    /// The note that was last written, and the condition that it is still there.
-    last: Option<(String, Bytes, PutMode)>,
-    limit: Duration,
-    throttled: u32,
-    has_versions: bool,
-}
-
-impl Notes {
-    pub fn trouble(&self) -> Option<NoteTrouble> {
-        let throttled = (self.throttled >= THROTTLED_WRITES).then_some(NoteTrouble::Throttled);
-        throttled.or(self.has_versions.then_some(NoteTrouble::Versioned))
-    }
-}
 
 /// Two processes that were resumed from one snapshot have the same stamps and the same state of any
 /// generator. They differ in the time, and most often in what the kernel draws.
