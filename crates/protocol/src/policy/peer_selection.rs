@@ -7,7 +7,8 @@
 //!
 //! A peer whose downlink is too thin for every chunk of the log is left out of enough batches. If a
 //! quorum must hold some of those, each batch draws them at random, so that they share the load. All
-//! that a peer can do by its word on its downlink is to be asked less.
+//! that a peer can do by its word on its downlink is to be asked less. A few more of them than a
+//! quorum needs get their chunk too, or each certificate would wait for the slowest of all the others.
 //!
 //! A peer whose votes were overdue is not counted on until it has voted again. When its delay has
 //! been forgotten it is tried with one offer, beside a quorum of others and not in place of one.
@@ -61,7 +62,9 @@ enum Fitness {
     HasRoom,
     /// It has room, and its votes are late, but no later than a quorum's.
     Late,
+    /// It has no room for all chunks, but can take this one as a spare voter.
     Thin,
+    TooThin,
     OnTrial,
     Overdue,
 }
@@ -105,6 +108,9 @@ impl PeerSelection {
                 Fitness::OnTrial => &mut plan.needed,
                 Fitness::HasRoom if place < least + spare => &mut plan.needed,
                 Fitness::HasRoom => &mut plan.optional,
+                Fitness::Thin if place < least + env.thresholds.n / THIN_SPARES => {
+                    &mut plan.optional
+                }
                 _ => &mut plan.reserve,
             };
             queue.push_back(id);
@@ -161,7 +167,8 @@ impl PeerSelection {
         let (common, _) = self.queued;
         for (delay, id) in delays {
             let expected = links.round_trip(id) + delay;
-            let lot = env.rng.random::<f64>() / self.room(id).powi(2);
+            let (draw, room) = (env.rng.random::<f64>(), self.room(id));
+            let lot = draw / room.powi(2);
             let is_overdue = delay > common + OVERDUE;
             let is_absent = !links.is_present(env, id) || !env.listens_to(id);
             let peer = &mut self.peers[id.index()];
@@ -170,11 +177,13 @@ impl PeerSelection {
                 _ if is_overdue || is_absent => Fitness::Overdue,
                 _ if peer.is_suspect && peer.unanswered.is_empty() => Fitness::OnTrial,
                 _ if peer.is_suspect => Fitness::Overdue,
+                _ if draw > room * SPARE_ROOM => Fitness::TooThin,
                 _ if lot > 1.0 => Fitness::Thin,
                 _ if delay > OVERDUE => Fitness::Late,
                 _ => Fitness::HasRoom,
             };
-            let key = if fitness == Fitness::Thin { lot } else { expected.as_secs_f64() };
+            let is_thin = matches!(fitness, Fitness::Thin | Fitness::TooThin);
+            let key = if is_thin { lot } else { expected.as_secs_f64() };
             ranked.push((fitness, key, id));
         }
         ranked.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
@@ -248,6 +257,22 @@ mod tests {
         peers.on_downlinks(&[Some(4.0 * peers.chunk_rate); 10]);
         let plan = peers.plan(&mut env, &links, None);
         assert_eq!(plan.needed.len() + plan.optional.len(), 9);
+    }
+
+    #[test]
+    fn a_quorum_that_needs_a_thin_peer_has_spare_ones_within_their_share_of_the_chunks() {
+        let rules = Rules::for_size(128);
+        let env = &mut Env::new(ValidatorId(127), Thresholds::of(128), rules, Duration::ZERO, 0);
+        let (links, mut peers) = (Links::new(env), PeerSelection::new(env));
+        peers.chunk_rate = 1.5e6;
+        peers.on_downlinks(&[vec![Some(1.25e6); 43], vec![Some(25e6); 85]].concat());
+        let mut chunks = [0.0; 128];
+        for _ in 0..1000 {
+            let Plan { needed, optional, .. } = peers.plan(env, &links, None);
+            assert!(needed.len() + optional.len() > env.thresholds.q);
+            needed.iter().chain(&optional).for_each(|it| chunks[it.index()] += 1.5e3);
+        }
+        assert!(chunks[..43].iter().all(|it| (0.2e6..0.5e6).contains(it)), "{chunks:?}");
     }
 
     #[test]
