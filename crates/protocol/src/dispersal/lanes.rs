@@ -121,9 +121,14 @@ impl Lanes {
         has_charter: impl Fn(&Digest) -> bool,
     ) {
         let Lane { voter, certificates, .. } = &mut self.lanes[owner.index()];
-        if !certificates.supersedes(&offer.signed.header) {
+        let header = &offer.signed.header;
+        let is_ordered = header.height.0 > 0 && header.id() <= voter.ordered.id();
+        if !is_ordered && !certificates.supersedes(header) {
             self.waiting.insert(owner);
             voter.on_offer(cx, offer, has_charter);
+        } else if cx.admits(owner, 1) {
+            // Silence would make the owner take it for stuck, and leave it out of many batches (rule D2).
+            cx.send_now([owner], DispersalMessage::TooLate(header.id()));
         }
     }
 

@@ -167,8 +167,7 @@ impl Voter {
     ) {
         let Offer { signed, chunk, as_of } = offer;
         let (lane, header) = (self.ordered.lane, signed.header);
-        let is_late = header.height.0 > 0 && header.id() <= self.ordered.id();
-        if is_late || !self.admits_check(cx) {
+        if !self.admits_check(cx) {
             return;
         }
         let well_formed = header.lane == lane

@@ -252,6 +252,9 @@ impl Orderer {
             DispersalMessage::Vote(id, as_of, vote) => {
                 self.own_lane().on_vote(from, id, as_of, vote)
             }
+            DispersalMessage::TooLate(id) => {
+                policy.on_too_late(&cx.env, &owner.disperser, from, id)
+            }
             DispersalMessage::Conflict(shown) => owner.on_conflict(cx, from, &shown, ledger.head()),
             DispersalMessage::Certified(certificate) => lanes.on_certificate(cx, from, certificate),
         }

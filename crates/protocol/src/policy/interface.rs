@@ -319,6 +319,14 @@ impl Policy {
         self.offers.bursts.on_vote(env.now, id, voter, self.links.round_trip(voter));
     }
 
+    /// A peer says that it has its chunk of a batch, which no longer needed its vote. If that is
+    /// so, its word shows as well as a vote that the way to it is clear.
+    pub fn on_too_late(&mut self, env: &Env, votes: &impl Votes, peer: ValidatorId, id: BatchId) {
+        if votes.count(id).is_none() {
+            self.offers.peers.on_vote(env, &self.links, peer, id);
+        }
+    }
+
     /// The batches for which to ask everybody again now.
     pub fn overdue_batches(&mut self, env: &mut Env, votes: &impl Votes) -> Vec<BatchId> {
         self.offers.hedge(env, votes)

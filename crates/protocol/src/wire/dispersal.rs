@@ -18,6 +18,8 @@ pub enum DispersalMessage {
     Conflict(SignedHeader),
     /// A batch has its q votes.
     Certified(AvailabilityCertificate),
+    /// To the owner: my chunk of that batch has come, but only after its certificate or its block.
+    TooLate(BatchId),
 }
 
 impl DispersalMessage {
@@ -26,7 +28,7 @@ impl DispersalMessage {
         match self {
             Self::Offer(offer) => Some(&offer.signed.header),
             Self::Certified(certificate) => Some(&certificate.header),
-            Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) => None,
+            Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) | Self::TooLate(_) => None,
         }
     }
 }
@@ -73,6 +75,7 @@ impl Fits for DispersalMessage {
         match self {
             Self::Certified(certificate) => certificate.fits(thresholds),
             Self::Offer(_) | Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) => true,
+            Self::TooLate(_) => true,
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidelog_core::{ValidatorId, View};
 use tidelog_protocol::wire::{Decision, ViewMessage};
 use tidelog_sim::lies::Lie;
-use tidelog_sim::{Cluster, Request, Shape};
+use tidelog_sim::{Cluster, Packet, Request, Shape};
 
 use crate::listening::Listen;
 use crate::{FIRST, MOMENT, SECOND};
@@ -147,6 +147,22 @@ fn leaders_that_censor_a_lane_and_name_each_other_are_passed_over() {
         assert!(wait_for(&mut cluster, payment, 3) < 3 * SECOND);
     }
     assert!(cluster.lies_told()["censor"] > 0);
+}
+
+#[test]
+fn a_voter_whose_chunks_have_once_come_after_their_blocks_is_offered_the_next_ones() {
+    let mut cluster = Cluster::new(10);
+    let is_offer = |it: &Packet| (it.from.0, it.to.0) == (1, 9) && it.offer().is_some();
+    cluster.run_for_blocks(1, 3).hold(is_offer);
+    let payment = cluster.submit_any(1, 100);
+    wait_for(&mut cluster, payment, 1);
+    cluster.run_for(2 * SECOND).release().run_for(MOMENT).overhear();
+
+    for _ in 0..5 {
+        let payment = cluster.submit_any(1, 100);
+        assert!(cluster.run_for(3 * MOMENT).is_saved(payment));
+        assert!(cluster.overhear().iter().any(is_offer));
+    }
 }
 
 #[test]
