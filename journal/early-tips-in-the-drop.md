@@ -53,6 +53,16 @@ That haste exists so that liars cannot keep a needed voter behind. But a validat
 
 The first version did so on any link, and the story `validators_that_a_leader_leaves_out_keep_up_with_its_blocks` rightly failed, with a wait of 3.5 s. A leader's victims are needed by nobody, but their own clients wait for them, and half of the peers that they may ask are liars.
 
+## A chunk that came too late
+
+A voter does not vote on a batch that is ordered already, and since V8 not on one whose certificate it has verified. It said nothing then. The owner saw an offer that stayed unanswered, took the voter for stuck, and sent it nothing more that it could have answered. The trial after 13 s went into a connection that had been idle, and was often late again.
+
+So one slow start on a path of 328 ms left eight voters without one lane's chunks. They could not vouch for its early tips, and every proposal waited for that lane's certificate. In one run of `drop-32`, the good day before the drop had 570 ms from offer to block. A voter now says that the chunk came too late, and the next run had the usual 380 ms. The owner believes that only of a batch that needs no more votes, so a liar gains nothing by it.
+
+## Spare voters among the thin
+
+In a traced run of `drop-128`, certificates took 500 to 750 ms from the second to the sixth second of the drop. We had blamed the thin voters, but the first of them voted after 90 to 190 ms. Only three or four were asked, so each certificate waited for nearly all 85 fast validators, of which some had lost 60% of their processors. An owner now gives a chunk to up to n / 12 thin peers beyond a quorum. That takes a quarter of a link of 10 Mbps. It was not measured by itself.
+
 ## A liar that kept one instance in four
 
 The new timing made the story `liars_that_give_a_leader_no_votes_are_not_handed_the_lead_again` fail. We blamed the choice of successor, and then the pace of proposals, and both guesses were wrong. The old code failed it too, for three of four other seeds, so the story had passed by luck.

@@ -53,6 +53,8 @@ struct Lane {
     certificates: Certificates,
     /// What the last W blocks have taken of it. An open instance's cut may name any of those.
     past: VecDeque<(BlockNumber, Tip)>,
+    /// The highest batch whose offer it has called too late.
+    too_late: BatchId,
 }
 
 /// Whether `certificate` is good in every instance that the `head` with these `fences` opens.
@@ -73,6 +75,7 @@ impl Lanes {
             voter: Voter::new(cx, *tip),
             certificates: Certificates::new(cx, tip.id()),
             past: VecDeque::new(),
+            too_late: BatchId::default(),
         };
         let mut lanes: Vec<_> = head.tips.iter().map(lane).collect();
         for record in records {
@@ -120,14 +123,15 @@ impl Lanes {
         offer: Offer,
         has_charter: impl Fn(&Digest) -> bool,
     ) {
-        let Lane { voter, certificates, .. } = &mut self.lanes[owner.index()];
+        let Lane { voter, certificates, too_late, .. } = &mut self.lanes[owner.index()];
         let header = &offer.signed.header;
         let is_ordered = header.height.0 > 0 && header.id() <= voter.ordered.id();
         if !is_ordered && !certificates.supersedes(header) {
             self.waiting.insert(owner);
             voter.on_offer(cx, offer, has_charter);
-        } else if cx.admits(owner, 1) {
+        } else if header.id() > *too_late {
             // Silence would make the owner take it for stuck, and leave it out of many batches (rule D2).
+            *too_late = header.id();
             cx.send_now([owner], DispersalMessage::TooLate(header.id()));
         }
     }
@@ -424,7 +428,7 @@ impl Lanes {
 
     /// The tip that a compact cut most likely means. The cut's digest tells whether it is right.
     pub fn likely_tip(&self, lane: ValidatorId, id: BatchId) -> Option<Tip> {
-        let Lane { voter, certificates, past } = &self.lanes[lane.index()];
+        let Lane { voter, certificates, past, .. } = &self.lanes[lane.index()];
         let certified = certificates.at(id).map(|held| held.tip);
         let ordered = || past.iter().map(|it| it.1).find(|tip| tip.id() == id);
         certified.or_else(|| voter.voted(id).map(|it| *it.0)).or_else(ordered)
