@@ -68,6 +68,10 @@ pub(crate) async fn carry(link: &Link, established: Established) {
         bulletin.is_outdated = true;
     }
     link.queue.open();
+    // Its handshake may have begun before. This follows the opening, so that no shunning can fall between.
+    if link.is_shunned() {
+        return link.queue.close();
+    }
     link.local.heard_news.notify_one();
     repeat_bulletin(link);
     let connection = Connection { link, paused: AtomicBool::new(false) };

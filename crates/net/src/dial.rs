@@ -85,6 +85,7 @@ impl Dialer {
         let (link, mut handshake_time) = (&self.links[channel], HANDSHAKE_TIME);
         loop {
             backoff.wait().await;
+            link.allowed().await;
             // Boxed, so that the handshake's large state is freed once it is over.
             match Box::pin(self.attempt(link, address, &mut handshake_time, suspects)).await {
                 Ok(connected) => return connected,

@@ -22,6 +22,7 @@ use crate::hello::Mismatch;
 use crate::local::{Local, Route};
 use crate::outgoing::SendQueue;
 use crate::processes::Processes;
+use crate::shunning::{Offence, Shunning};
 use crate::socket::Meter;
 use crate::tcp::Throttle;
 use crate::{Channel, Event, Hello, Limits, Pin, RateLimiter};
@@ -51,6 +52,7 @@ pub(crate) struct Link {
     rate: RateLimiter,
     uninvited_rate: RateLimiter,
     invited_until: Mutex<tokio::time::Instant>,
+    shunning: Mutex<Shunning>,
     warnings: RateLimiter,
     /// Held during a delivery, so that none follows the retirement.
     is_retired: Mutex<bool>,
@@ -81,6 +83,7 @@ impl Link {
             rate: RateLimiter::new(burst),
             uninvited_rate: RateLimiter::new(limits.uninvited(burst)),
             invited_until: tokio::time::Instant::now().into(),
+            shunning: Shunning::new(tokio::time::Instant::now()).into(),
             warnings: RateLimiter::new(Duration::ZERO),
             is_retired: Mutex::new(false),
         }
@@ -128,6 +131,31 @@ impl Link {
 
     fn is_invited(&self) -> bool {
         tokio::time::Instant::now() < *self.invited_until.lock()
+    }
+
+    /// Ends the connection, drops what waits from it, and allows no other for a while (rule M5).
+    pub fn shun(&self, offence: Offence) {
+        let length = self.shunning.lock().impose(tokio::time::Instant::now(), offence);
+        let Some(seconds) = length.map(|it| it.as_secs()) else { return };
+        self.queue.abandon();
+        self.local.inbox(self.route).discard((self.peer, self.channel));
+        if self.channel == Channel::Control {
+            self.warn(format_args!(
+                "closing a peer's connections for {seconds} s: it sent {offence}"
+            ));
+        }
+    }
+
+    pub fn is_shunned(&self) -> bool {
+        tokio::time::Instant::now() < self.shunning.lock().until
+    }
+
+    /// Waits until a connection is allowed.
+    pub async fn allowed(&self) {
+        while self.is_shunned() {
+            let until = self.shunning.lock().until;
+            tokio::time::sleep_until(until).await;
+        }
     }
 
     pub fn report(&self, mismatch: Mismatch) {

@@ -155,7 +155,9 @@ impl Listener {
         }
         let Some(expected) = self.expected.lock().clone() else { return };
         if let Some(reservation) = expected.redeem(&caller) {
-            let _ = reservation.callers.try_send(Box::new(caller));
+            if !reservation.link.is_shunned() {
+                let _ = reservation.callers.try_send(Box::new(caller));
+            }
         } else if self.strangers.try_spend(STRANGER_GAP) {
             _ = timeout(HANDSHAKE_TIME, Box::pin(self.admit(Box::new(caller)))).await;
         }

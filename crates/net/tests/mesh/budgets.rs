@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use tidelog_net::{Channel, Event, Limits, MeshConfig};
+use tidelog_net::{Channel, Event, Limits, MeshConfig, Offence};
 
 use crate::pair::*;
 
@@ -74,4 +74,23 @@ async fn a_peer_over_its_rate_is_paused_on_that_channel_alone() {
     dialer.mesh.send(LISTENER, Channel::Control, "vote".into());
     assert_eq!(next_message(&mut listener.ordering).await, "vote");
     assert_eq!(listener.ordering.try_recv(), None);
+}
+
+#[tokio::test]
+async fn a_shunned_peer_loses_what_it_has_sent_and_has_no_connection_for_twenty_seconds() {
+    let shuns = async |is_dialer: bool| {
+        let (dialer, listener) = pair(GENEROUS, GENEROUS).await;
+        let ((mut victim, me), (liar, peer)) = match is_dialer {
+            true => ((dialer, DIALER), (listener, LISTENER)),
+            false => ((listener, LISTENER), (dialer, DIALER)),
+        };
+        liar.mesh.send(me, Channel::Control, "garbage".into());
+        until(|| victim.mesh.traffic(Channel::Control).messages_received == 1).await;
+        let shunned_at = std::time::Instant::now();
+        victim.mesh.shun(peer, Offence::Garbage);
+        assert!(Channel::ALL.iter().all(|it| !victim.mesh.is_connected(peer, *it)));
+        assert!(matches!(victim.ordering.recv().await, Event::Connected { .. }));
+        assert!(shunned_at.elapsed().as_secs() >= 20);
+    };
+    tokio::join!(shuns(true), shuns(false));
 }

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
-use tidelog_core::Handover;
+use tidelog_core::{Handover, ValidatorId};
 use tidelog_net::pacing::Bandwidth;
-use tidelog_net::{Event, Mesh};
+use tidelog_net::{Event, Mesh, Offence};
 use tidelog_protocol::{ClockReading, Input, Ordering, Testimony, VotingState};
 use tidelog_store::{Error, Store};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -73,6 +73,7 @@ pub(crate) fn begin(
         clients,
         testimony,
         disk_was_old: 0,
+        ignored: Vec::new(),
         state: VotingState::Checking,
         next_summary: Duration::ZERO,
         busy_since: None,
@@ -126,6 +127,7 @@ struct Driver {
     state: VotingState,
     /// As in the last summary.
     disk_was_old: u64,
+    ignored: Vec<ValidatorId>,
     next_summary: Duration,
     busy_since: Option<Instant>,
 }
@@ -207,8 +209,8 @@ impl Driver {
     /// The mesh has the keys of the newest known epoch, which must count in no earlier one. Entering an epoch
     /// makes every peer send again what is dropped here.
     fn hear(&mut self, event: Event) {
-        if let Some(input) = self.peers.input(event, self.epoch)
-            && self.missed_handover().is_none()
+        if self.missed_handover().is_none()
+            && let Some(input) = self.peers.input(event, self.epoch)
         {
             self.handle(input);
         }
@@ -252,6 +254,13 @@ impl Driver {
             tracing::info!(block = summary.block.0, "voting");
         }
         self.state = summary.state;
+        // Only once, or the end of the ignoring could fall just after the start of another shunning.
+        for peer in summary.ignored.iter().filter(|it| !self.ignored.contains(it)) {
+            if self.missed_handover().is_none() {
+                self.mesh.shun(*peer, Offence::Falsehood);
+            }
+        }
+        self.ignored.clone_from(&summary.ignored);
         if summary.disk_was_old > std::mem::replace(&mut self.disk_was_old, summary.disk_was_old) {
             self.board.note_old_disk();
         }

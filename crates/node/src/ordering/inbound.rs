@@ -1,12 +1,12 @@
 //! What peers send to ordering, as inputs of its state machine.
 //!
 //! The seats of the two ends say how a message is read. So no byte from a mirror becomes a message for
-//! the orderer (rule U1).
+//! the orderer (rule U1). A peer that sends garbage loses its connections for a while (rule M5).
 
 use tidelog_core::NodeId;
-use tidelog_net::{Channel, Event, Filter, Inbox, Mesh};
+use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Offence};
 use tidelog_protocol::Input;
-use tidelog_protocol::wire::{DispersalMessage, FeedAnswer, FeedRequest, Message};
+use tidelog_protocol::wire::{DispersalMessage, FeedAnswer, FeedRequest, Message, Unheard};
 
 use super::outlet::channel_of;
 
@@ -59,7 +59,10 @@ impl Inbound {
             Event::Uploaded { .. } => unreachable!("only retrieval uploads"),
             Event::Message { channel, bytes, .. } => (channel, bytes),
         };
-        let decoded = match (seat, self.mesh.seat_of(self.me)) {
+        let seats = (seat, self.mesh.seat_of(self.me));
+        // A leaver's last messages are read as a mirror's, and are no fault.
+        let is_between_seats = matches!(seats, (Some(_), Some(_)));
+        let decoded = match seats {
             (Some(from), Some(_)) => Message::from_wire(&bytes, epoch)
                 .map(|message| (channel_of(&message), Input::Message { from, message })),
             (Some(from), None) => FeedAnswer::from_wire(&bytes, epoch)
@@ -70,7 +73,10 @@ impl Inbound {
         };
         match decoded {
             Ok((its_channel, input)) if its_channel == channel => return Some(input),
-            Ok(_) => tracing::debug!(%peer, "dropped a message that came on the wrong channel"),
+            Ok(_) => self.mesh.shun(peer, Offence::Garbage),
+            Err(Unheard::Malformed(_)) if is_between_seats => {
+                self.mesh.shun(peer, Offence::Garbage)
+            }
             Err(error) => tracing::debug!(%peer, "dropped a message: {error}"),
         }
         None

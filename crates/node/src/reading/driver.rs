@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot, ValidatorId, codec};
 use tidelog_net::pacing::Upload;
-use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Urgency, Who};
+use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Offence, Urgency, Who};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::Event::Retrieved;
 use tidelog_protocol::retrieval::{self, Input, Job, Storage, Transfer};
@@ -185,9 +185,8 @@ fn input(mesh: &Mesh, event: Event) -> Option<Input> {
     match event {
         Event::Connected { .. } => Some(Input::Connected(peer)),
         Event::Uploaded { tag, .. } => Some(Input::Uploaded(peer, tag)),
-        Event::Message { bytes, .. } => {
-            let envelope = codec::decode(&bytes)
-                .inspect_err(|error| tracing::debug!(%peer, %error, "dropped a bulk message"));
+        Event::Message { peer: node, bytes, .. } => {
+            let envelope = codec::decode(&bytes).inspect_err(|_| mesh.shun(node, Offence::Garbage));
             Some(Input::Message { from: peer, envelope: envelope.ok()? })
         }
     }

@@ -17,6 +17,7 @@ use super::leech::OrderLeech;
 use super::lure::Lure;
 use super::miscarrying::Miscarry;
 use super::omissions::{Censor, Stall, Withhold};
+use super::overclaim::Overclaim;
 use super::pool::{Pool, Role};
 use super::recertify::Recertify;
 use super::replay::Replay;
@@ -125,6 +126,7 @@ impl Liar {
                     let quota = self.cx.setup.verifier.rules().quota(self.cx.me);
                     Box::new(Takeover::mended_junk(quota, generation))
                 }
+                Lie::Overclaim => Box::new(Overclaim::default()),
                 Lie::Recertify { victims } => {
                     Box::new(Recertify::new(&self.cx, victims.clone(), generation))
                 }

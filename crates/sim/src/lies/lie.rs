@@ -96,6 +96,8 @@ pub enum Lie {
     FalseClock,
     /// Offers ticks that come early, leap or go back, among batches with any timestamp.
     FalseTicks,
+    /// Gives a batch to the leader alone, with a false certificate or with none for as long as it can.
+    Overclaim,
     /// Has as many true signatures verified as it can.
     Recertify {
         /// By whom.
@@ -139,6 +141,7 @@ impl Lie {
             Self::FormerKeys => "former-keys",
             Self::FalseClock => "false-clock",
             Self::FalseTicks => "false-ticks",
+            Self::Overclaim => "overclaim",
             Self::Recertify { .. } => "recertify",
         }
     }

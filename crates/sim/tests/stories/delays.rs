@@ -105,6 +105,30 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
     assert_bounded(&[censor, Lie::SlowLeader, Lie::HideDecision]);
 }
 
+/// A leader verifies their certificates only when its votes are late, and waits long before it withdraws.
+#[test]
+fn owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views() {
+    let liars = [3, 7, 10, 11, 14];
+    let mut cluster = on_four_continents(&liars);
+    let everybody = all_but(&[]);
+    let calm = delays(&mut cluster, &everybody, 5 * SECOND);
+    liars.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::Overclaim]));
+    let mut waits = Vec::new();
+    for owner in everybody.iter().cycle().take(3000) {
+        let (request, now) = (cluster.submit_any(*owner, 100), cluster.now());
+        waits.extend((!liars.contains(owner)).then_some((request, now, None)));
+        let now = cluster.run_for(MOMENT / 5).now();
+        let open = waits.iter_mut().filter(|it| it.2.is_none() && cluster.is_saved(it.0));
+        open.for_each(|it| it.2 = Some(now - it.1));
+    }
+    let mut waits = Vec::from_iter(waits.iter().map(|it| it.2.unwrap_or(cluster.now() - it.1)));
+    waits.sort_unstable();
+    let [median, slow, longest] = [50, 90, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
+    assert!(cluster.lies_told()["overclaim"] > 30);
+    assert!(slow < calm[calm.len() - 1] + 2 * ROUND_TRIP, "{median:?}, {slow:?}");
+    assert!(longest < 2 * TIMEOUT && cluster.highest_view().0 <= 1, "{longest:?}");
+}
+
 /// With the liars' votes their leader needs none of the victims, who are too few to depose it. They
 /// must get every proof, cut and header from others, among whom the liars claim each block (rule O4).
 fn assert_victims_keep_up(relays: bool) {

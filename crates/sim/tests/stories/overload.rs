@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tidelog_core::View;
 use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, LinkMessage, Message};
+use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Machine, Shape};
 
 use crate::{MOMENT, SECOND};
@@ -32,8 +33,9 @@ struct Waits {
 }
 
 impl Market {
-    fn open(seed: u64) -> Self {
+    fn open(seed: u64, liars: &[u16]) -> Self {
         let mut shape = Shape { seed, ..Shape::of(VALIDATORS.into()).with_payers(FIRMS) };
+        shape = liars.iter().copied().fold(shape, Shape::with_liar);
         shape.vote_only = shape.thresholds().validators().collect();
         let mut cluster = Cluster::starting(shape);
         cluster.set_regions(REGIONS);
@@ -78,7 +80,7 @@ impl Market {
 
 #[test]
 fn with_a_tenth_of_their_processors_validators_go_on_saving_and_recover_by_themselves() {
-    let mut market = Market::open(0);
+    let mut market = Market::open(0, &[]);
     let waits = market.slow_down(0..VALIDATORS, 10.0).trade(16);
     assert!(waits.stall <= 2 * SECOND, "{waits:?}");
     assert_eq!(market.cluster.highest_view(), View(0), "nobody is deposed for being busy");
@@ -87,7 +89,7 @@ fn with_a_tenth_of_their_processors_validators_go_on_saving_and_recover_by_thems
 
 #[test]
 fn the_others_slow_down_for_f_plus_one_validators_that_are_short_of_processor_time() {
-    let mut market = Market::open(1);
+    let mut market = Market::open(1, &[]);
     let waits = market.slow_down(10..VALIDATORS, 10.0).trade(16);
     assert!(waits.stall <= 2 * SECOND, "{waits:?}");
     market.assert_that_it_recovers();
@@ -95,11 +97,22 @@ fn the_others_slow_down_for_f_plus_one_validators_that_are_short_of_processor_ti
 
 #[test]
 fn an_overloaded_leader_whose_own_vote_is_needed_casts_it() {
-    let mut market = Market::open(2);
+    let mut market = Market::open(2, &[]);
     (11..VALIDATORS).for_each(|id| _ = market.cluster.kill(id));
     market.trade(4);
     let waits = market.slow_down(0..VALIDATORS, 10.0).trade(16);
     assert!(waits.stall <= 4 * SECOND, "{waits:?}");
+}
+
+/// An overloaded leader takes every owner's word for its certificates.
+#[test]
+fn false_claims_do_not_stop_an_overloaded_cluster() {
+    let liars = [3, 7, 10, 11, 14];
+    let mut market = Market::open(3, &liars);
+    liars.iter().for_each(|liar| _ = market.cluster.lie(*liar, [Lie::Overclaim]));
+    let waits = market.slow_down(0..VALIDATORS, 10.0).trade(30);
+    assert!(market.cluster.lies_told()["overclaim"] > 10);
+    assert!(waits.stall <= 6 * SECOND, "{waits:?}");
 }
 
 #[test]
