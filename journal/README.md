@@ -183,6 +183,8 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [real-gateways-in-the-lab](real-gateways-in-the-lab.md) | Each paying client is a real gateway with an account, and the checker holds every key against the batches that count. |
 | [where-bytes-and-time-go](where-bytes-and-time-go.md) | Totals come from outside the validator and parts from inside, so that what is not counted shows as a rest. |
 | [agreement-under-load](agreement-under-load.md) | With batches in all lanes, the leader spent its time on certificates that nobody needed, and then lost the lead for being busy. |
+| [overload](overload.md) | Starved validators deposed one busy leader after another. Now only their lanes fall behind, and the work shrinks. |
+| [shunning](shunning.md) | A flooder that was only not read from still filled every link. Now it loses its connections. |
 | [early-tips-in-the-drop](early-tips-in-the-drop.md) | Views failed long after the drop because a voter waited for a digest that nobody would send. A validator that is left behind asks one peer at a time. |
 | [where-the-time-goes](where-the-time-goes.md) | The main job at full size, phase by phase and against the limit that distance sets. |
 | [what-the-proofs-found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
