@@ -262,7 +262,7 @@ impl Links {
     pub fn on_pong(&mut self, env: &mut Env, from: ValidatorId, nonce: u64) -> Option<Duration> {
         let &(_, sent) = self.pings.iter().rfind(|ping| ping.0 == nonce)?;
         let (link, sample) = (&mut self.links[from.index()], env.now.saturating_sub(sent));
-        if sample < LONGEST_DELAY {
+        if sample <= LONGEST_DELAY {
             // A shorter sample weighs more, because a queue that has drained leaves no trace.
             link.round_trip = Some(match link.round_trip {
                 Some(old) if sample > old => (old * 3 + sample) / 4,
@@ -334,7 +334,15 @@ impl Links {
                 && (has_news || self.links[id.index()].wants_ping(env.now))
         };
         let peers = env.thresholds.validators().filter(|id| *id != env.me);
-        let to = Some(ValidatorSet::from_iter(peers.filter(is_due))).filter(|it| !it.is_empty())?;
+        let to = ValidatorSet::from_iter(peers.clone().filter(is_due));
+        // A peer that is spared this ping still owes its answer to an earlier one.
+        let is_called =
+            |id: &ValidatorId| to.contains(*id) || !self.links[id.index()].unanswered.is_empty();
+        let called = ValidatorSet::from_iter(peers.filter(is_called));
+        self.roll_call.iter_mut().for_each(|it| it.on_ping(env, &called));
+        if to.is_empty() {
+            return None;
+        }
 
         let mut times: Vec<_> = self.measured(env).collect();
         times[env.me.index()] = fit.then_some(self.leader_send_time);
@@ -343,7 +351,6 @@ impl Links {
         self.weigh_reports(env);
         self.pings.retain(|(_, sent)| env.now < *sent + 2 * LONGEST_LAG);
         self.pings.push_back((nonce, env.now));
-        self.roll_call.iter_mut().for_each(|it| it.on_ping(env, &to));
         for peer in to.iter() {
             let link = &mut self.links[peer.index()];
             link.unanswered.truncate(MOST_UNANSWERED - 1);
