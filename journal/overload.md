@@ -67,7 +67,7 @@ With a tenth of the time, 24,600 and 30,900 of 41,000 payments a second were sav
 - *Putting agreement first is enough.* With only that, late pongs and fewer repeats, 32 validators at a tenth still reached asynchronous views and stalled for 7 s. A leader that is behind with its offers must verify a certificate for each. That work then goes first, and arrives as fast as the others can vote.
 - *The delay of votes can steer the batches by itself.* Full links delay votes too, and fewer batches do not help those. So it counts only while threads are never idle.
 - *An unanswered ping should count with its whole age.* The leaders' time then grew through every partition. It now counts only up to the peer's last message.
-- *An overtaken offer can be dropped in silence.* Its owner then takes that voter for overdue, and leaves it out for seconds. That cost a good day its early tips.
+- *An overtaken offer can be dropped in silence.* Its owner then takes that voter for overdue, and leaves it out for seconds. That cost a good day its early tips, so the owner is now told.
 
 ## Not done
 

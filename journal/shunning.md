@@ -8,9 +8,9 @@ Now the first bytes that are no message close all three of that peer's connectio
 | --- | --- | --- |
 | before | | 5,247, 5,823, 7,935 |
 | for 20 s each time | 3,183 | 4,799 |
-| four times as long for each relapse | RESULTS |
+| four times as long for each relapse | 859, 855, 859 | 1,399, 1,455, 1,455 |
 
-With 20 s, the flood's beginning cost nothing. But at 48 s the liars came back for good at six validators that they no longer flooded, 260 blocks behind and reporting congestion. The leader withdrew four proposals about 2 s later, and payments waited 3 s. That happened in both runs, and its cause is not traced.
+With 20 s, the flood's beginning cost nothing. But at 48 s the liars came back for good at six validators that they no longer flooded, 260 blocks behind and reporting congestion. The leader withdrew four proposals about 2 s later, and payments waited 3 s. That happened in a shorter second run too, and its cause is not traced.
 **The longer shunning avoids that return within the scenario, and does not cure it.** It makes a flooder's returns rare.
 
 ## What this does not stop
