@@ -16,7 +16,7 @@ pub struct OfflineChoice {
     // Gains reads with every validator off. Off because nothing then shows that the archive has the whole log.
     // Turn it on to read a copy of a mirror's bucket. See journal/an-archive-proves-itself.md.
     #[arg(long, conflicts_with_all = ["node", "mirror"])]
-    offline: bool,
+    pub offline: bool,
     /// With --offline, trust an archive's proofs though retired keys of validators could have forged them
     // Gains the history of former members. Off because whoever has collected their keys can forge it. Turn it
     // on for a copy that you have kept yourself. See journal/bug-retired-keys-forge-a-receipt.md.

@@ -75,8 +75,14 @@ pub struct Args {
     view_keys: ViewKeyChoice,
 }
 
-/// Who served the last page, and how many slots it holds.
-type End = Option<(ValidatorId, Slot)>;
+/// What the last page says.
+struct End {
+    validator: ValidatorId,
+    /// How many slots that validator holds.
+    retrieved: Slot,
+    /// The slot after those that were read.
+    next: Slot,
+}
 
 pub async fn run(args: Args) -> Result<()> {
     start_log(WARNINGS, false)?;
@@ -87,15 +93,23 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         read_entries(&client, &args).await?
     };
-    if let Some((validator, slots)) = end.filter(|_| !args.current && io::stderr().is_terminal()) {
+    let Some(End { validator, retrieved, next }) = end else { return Ok(()) };
+    if args.offline.offline {
+        // An offline mirror can end a read anywhere, so only what was verified is told.
+        if args.until.is_none() {
+            eprintln!(
+                "This read has ended before slot {next}. The log may be longer: with --until, a read is whole or fails."
+            );
+        }
+    } else if !args.current && io::stderr().is_terminal() {
         eprintln!(
-            "Validator {validator} holds {slots} slots. The log may be longer: see --current."
+            "Validator {validator} holds {retrieved} slots. The log may be longer: see --current."
         );
     }
     Ok(())
 }
 
-async fn read_entries(client: &Client, args: &Args) -> Result<End> {
+async fn read_entries(client: &Client, args: &Args) -> Result<Option<End>> {
     let Args { from, since, until, limit, follow, current, .. } = *args;
     args.topic.iter().try_for_each(|topic| Envelope::check_topic(topic.as_bytes()))?;
     let topic = args.topic.clone().map(Into::into);
@@ -116,7 +130,7 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
             );
         }
         let (mut out, cluster) = (BufWriter::new(io::stdout().lock()), client.cluster());
-        end = Some((page.validator, page.retrieved));
+        end = Some(End { validator: page.validator, retrieved: page.retrieved, next: page.next });
         for entry in page.into_all().iter().filter(|it| it.position >= from).take(left as usize) {
             print_entry(&mut out, entry, cluster.payers(), args.access.json, args.times)?;
             left -= 1;
@@ -126,14 +140,14 @@ async fn read_entries(client: &Client, args: &Args) -> Result<End> {
     Ok(end)
 }
 
-async fn read_copies(client: &Client, args: &Args) -> Result<End> {
+async fn read_copies(client: &Client, args: &Args) -> Result<Option<End>> {
     let Args { from, limit, follow, current, mark_repeats, .. } = *args;
     let mut reader = client.read(Read { from, limit, follow, current, mark_repeats, verify: true });
     let mut end = None;
     while let Some(page) = reader.next().await {
         let page = page.map_err(with_remedy)?;
         print(&page, args.access.json, args.times)?;
-        end = Some((page.validator, page.retrieved));
+        end = Some(End { validator: page.validator, retrieved: page.retrieved, next: page.next });
     }
     Ok(end)
 }

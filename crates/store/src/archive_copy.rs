@@ -10,7 +10,7 @@ use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tidelog_core::{Handover, Slot};
+use tidelog_core::{Handover, Slot, Timestamp};
 
 use crate::{
     Archive, LogEntry, Owner, Result,
@@ -100,14 +100,20 @@ impl ArchiveCopy {
         Ok(proofs.start.max(log.start)..proofs.end.min(log.end))
     }
 
-    /// The slot after the last entry of the place whose entries end first.
-    pub fn earliest_end(&self) -> Result<Slot> {
-        let end = |place| {
+    /// Where the proofs end, and where the entries of each place do. Each is the slot after the last,
+    /// with the time of that last one if it can be read.
+    pub fn ends(&self) -> Result<Vec<(Slot, Option<Timestamp>)>> {
+        let end = self.span_of(&Section::OF_PROOFS)?.end;
+        let last = self.block_of(end.minus(1))?;
+        let mut ends = vec![(end, last.and_then(|it| it.full.block.time()))];
+        for place in 0..self.places.len() {
             let newest = self.outermost_listing(place, Section::Log, true)?;
-            Ok(newest.iter().map(|it| it.name.last.next()).max().unwrap_or_default())
-        };
-        let ends = (0..self.places.len()).map(end).collect::<Result<Vec<_>>>()?;
-        Ok(ends.into_iter().min().unwrap_or_default())
+            if let Some(last) = newest.iter().map(|it| it.name.last).max() {
+                let time = |archived: Archived| archived.leaf().time.get();
+                ends.push((last.next(), self.find_map(Section::Log, last, time)?));
+            }
+        }
+        Ok(ends)
     }
 
     fn span_of(&self, sections: &[Section]) -> Result<Range<Slot>> {

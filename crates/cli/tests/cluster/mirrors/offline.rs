@@ -194,6 +194,8 @@ fn a_copied_bucket_proves_sealed_payments_of_two_epochs_with_every_validator_off
         (names_and_times(&archived.cluster.path("copy")), archived.serve(&[MIRROR]));
     archived.assert_proves_all(&offline);
     assert!(offline.ok(&["read"]).lines().any(|line| line == plain));
+    let said = archived.cluster.run(&["read", "--offline", &offline.via], b"").stderr;
+    assert!(String::from_utf8_lossy(&said).contains("The log may be longer"));
     let beyond =
         offline.refusal(&["statement", "--topic=a", "--since=2020-01-01", "--until=2090-01-01"]);
     assert!(beyond.contains("all that this archive has"), "{beyond}");

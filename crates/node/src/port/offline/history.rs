@@ -4,7 +4,6 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::time::Duration;
 
 use tidelog_core::{
     Batch, Body, Cluster, FullBlock, Header, Pages, Position, Proof, Receipt, Slot, TimeProof,
@@ -12,12 +11,9 @@ use tidelog_core::{
 };
 use tidelog_store::{ArchiveCopy, LogEntry, Place, ProvenBlock};
 
+use super::ending::Ending;
 use crate::port::position_receipt::counting_transaction;
 use crate::port::rejection::Rejection;
-
-/// A mirror and its shards each upload every few seconds, so their archives end a little apart.
-/// A slot that is lacking behind one of those ends, and within this time of the last, is no loss.
-const RAGGED_END: Duration = Duration::from_mins(1);
 
 /// Why some archives cannot be served.
 #[derive(Debug, thiserror::Error)]
@@ -45,10 +41,10 @@ pub enum Unusable {
 pub struct History {
     pub(super) cluster: Cluster,
     copy: ArchiveCopy,
+    /// From the first slot that has both a batch and a proof to behind the last.
     pub(super) slots: Range<Slot>,
     last_time: Option<Timestamp>,
-    /// Where the batches end in the archive that ends first.
-    earliest_end: Slot,
+    pub(super) ending: Ending,
 }
 
 impl fmt::Display for History {
@@ -75,18 +71,12 @@ impl History {
         }
         let slots = Some(copy.span()?).filter(|it| !it.is_empty()).ok_or(Unusable::NoProofs)?;
         let last_time = copy.block_of(slots.end.minus(1))?.and_then(|it| it.full.block.time());
-        Ok(Self { earliest_end: copy.earliest_end()?, cluster, copy, slots, last_time })
-    }
-
-    /// Whether the archives may just have ended before `slot`, whose predecessor has this `time`.
-    pub(super) fn may_end_at(&self, slot: Slot, time: Option<Timestamp>) -> bool {
-        let is_late = |(last, time): (Timestamp, _)| last.since(time) <= RAGGED_END;
-        slot >= self.earliest_end && self.last_time.zip(time).is_some_and(is_late)
+        Ok(Self { ending: Ending::of(&copy.ends()?), cluster, copy, slots, last_time })
     }
 
     /// The block that holds `slot`.
     pub(super) fn block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
-        if !self.slots.contains(&slot) {
+        if !(self.slots.start..self.ending.furthest).contains(&slot) {
             return Err(Rejection::NotFound(format!("this archive has only {self}")));
         }
         let proven = self.copy.block_of(slot).map_err(unreadable)?;

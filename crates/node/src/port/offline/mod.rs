@@ -3,6 +3,7 @@
 //! It has no key, no peer and no data folder, and writes nothing. It speaks the part of the gRPC
 //! service that needs no living validator, and only on loopback.
 
+mod ending;
 mod history;
 mod pages;
 

@@ -60,7 +60,7 @@ impl Pages {
             return Err(Rejection::Invalid(format!("this mirror is offline, and {refusal}")));
         }
         Ok(Self {
-            end: if until == 0 { history.slots.end } else { Slot(until) },
+            end: if until == 0 { history.ending.furthest } else { Slot(until) },
             history,
             topic,
             next: Slot(from),
@@ -88,7 +88,7 @@ impl Pages {
             // What was read before the failure is sent first.
             Err(_) if !is_empty => {}
             Err(Rejection::NotFound(_))
-                if !self.is_end_named && self.history.may_end_at(self.next, self.time) => {}
+                if !self.is_end_named && self.history.ending.allows(self.next, self.time) => {}
             outcome => outcome?,
         }
         let (retrieved, epoch) = (self.history.slots.end.0, self.history.cluster.epoch());
