@@ -16,7 +16,7 @@ pub enum Maintenance {
     /// Keeps the whole log within its budget. It also
     /// reads all stores and the archive, slowly and again and again, to find damage.
     Archive,
-    /// Keeps the blocks and the indexes within their budget, and fetches old blocks for those who
+    /// Keeps the blocks and the indexes within their budget, and fetches old blocks and roots for those who
     /// cannot wait for the archive.
     Blocks,
     /// Looks for the shares that are owed, and stores those that retrieval has fetched.
@@ -82,6 +82,7 @@ impl Store {
                 // One that fails must not keep the others from their turn.
                 let outcomes = [
                     blocks.grant_wishes().map(|()| false),
+                    self.log.fetch_old_roots().map(|()| false),
                     blocks.move_oldest(reserve),
                     blocks.note_archived_end().map(|()| false),
                     blocks.adopt(),

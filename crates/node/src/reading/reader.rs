@@ -554,6 +554,11 @@ impl Reader {
                 return Ok(proof);
             }
             self.request(Input::Prove(slot))?;
+            // Peers sign an old prefix only when they are asked again. A later one proves as much.
+            let retrieved = *self.0.retrieved.borrow();
+            if self.is_old(slot) && slot < retrieved {
+                self.request(Input::Prove(retrieved.minus(1)))?;
+            }
             let _ = tokio::time::timeout(REPEAT, news.changed()).await;
         }
     }
@@ -639,13 +644,17 @@ impl Reader {
         slot: Slot,
         read: impl FnOnce(&LogStores) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let store = self.0.stores.store();
-        let is_old = slot < store.blocks().archived_below()
-            || (store.log().start()..store.log().indexed_from()).contains(&slot);
-        let turn =
-            OptionFuture::from(is_old.then(|| self.0.archive_turns.clone().acquire_owned())).await;
+        let turn = self.is_old(slot).then(|| self.0.archive_turns.clone().acquire_owned());
+        let turn = OptionFuture::from(turn).await;
         // The thread holds the turn, since it goes on waiting if its reader hangs up.
         self.on_disk(move |stores| (read(stores), turn).0).await
+    }
+
+    /// Whether the block or the rows of `slot` may be in the archive.
+    fn is_old(&self, slot: Slot) -> bool {
+        let store = self.0.stores.store();
+        slot < store.blocks().archived_below()
+            || (store.log().start()..store.log().indexed_from()).contains(&slot)
     }
 
     async fn on_disk<T: Send + 'static>(

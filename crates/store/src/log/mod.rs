@@ -22,13 +22,15 @@ mod tree;
 mod vouched;
 
 use std::{
+    num::NonZeroUsize,
     ops::Range,
     sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
+use lru::LruCache;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use tidelog_core::Slot;
+use tidelog_core::{Digest, Slot};
 
 pub use self::entry::{Held, Judged, LogEntry};
 pub(crate) use self::{entry::Archived, state::Closed};
@@ -50,6 +52,7 @@ use crate::{
 pub(crate) const FOLDER: &str = "log";
 /// Unreadable slots beyond this many runs are listed when they are met again.
 const UNREADABLE_RUNS: usize = 1024;
+const OLD_ROOTS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
 
 /// What readers may rely on.
 #[derive(Default)]
@@ -84,6 +87,8 @@ pub struct WholeLog {
     start: Origin,
     rows: Arc<Rows>,
     tree: Tree,
+    /// The roots that peers have asked for and that need the archive, by their sizes. One is `None` until it is fetched.
+    old_roots: Mutex<LruCache<Slot, Option<Digest>>>,
     extent: Mutex<Extent>,
     /// The edge over the slots that this process knows to be durable. It outlives a writer that fails.
     synced: Mutex<Option<Edge>>,
@@ -113,6 +118,7 @@ impl WholeLog {
             losses,
             rows,
             start,
+            old_roots: LruCache::new(OLD_ROOTS).into(),
             extent: Mutex::default(),
             synced: Mutex::default(),
             writer: Writer::new(),

@@ -10,6 +10,8 @@ use crate::{Result, archive::name::Section, format::Draft};
 /// No frame of a leaf and a header alone is larger.
 const BARE_FRAME_BYTES: u64 = 2048;
 
+const ROOTS_AT_ONCE: usize = 2;
+
 impl WholeLog {
     /// What there is of `slot`, if the log is that long. An old slot is looked up in the archive.
     pub fn read(&self, slot: Slot) -> Result<Option<Held>> {
@@ -137,9 +139,26 @@ impl WholeLog {
         if self.has_prefix(size) { self.tree.root(size) } else { Ok(None) }
     }
 
-    /// The same, unless that may take the archive.
+    /// The same, but it never waits for the archive. An old root is fetched for the next call instead.
     pub fn root_at_hand(&self, size: Slot) -> Result<Option<Digest>> {
-        if size < self.indexed_from() { Ok(None) } else { self.root(size) }
+        if size >= self.indexed_from() {
+            return self.root(size);
+        }
+        Ok(*self.old_roots.lock().get_or_insert(size, || None))
+    }
+
+    /// Fetches a few of the old roots that have been asked for, which bounds what peers can make it read.
+    pub(crate) fn fetch_old_roots(&self) -> Result<()> {
+        let wished = |(size, root): (&Slot, &Option<Digest>)| root.is_none().then_some(*size);
+        let sizes = Vec::from_iter(self.old_roots.lock().iter().filter_map(wished));
+        for size in sizes.into_iter().take(ROOTS_AT_ONCE) {
+            // If this fails, whoever wants it asks again.
+            self.old_roots.lock().pop(&size);
+            if let Some(root) = self.root(size)? {
+                self.old_roots.lock().put(size, Some(root));
+            }
+        }
+        Ok(())
     }
 
     /// The path of `slot` in the tree over the first `size` slots, if the log is that long.

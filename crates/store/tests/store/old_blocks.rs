@@ -140,6 +140,16 @@ fn whoever_must_not_wait_for_the_archive_gets_an_old_block_at_its_next_call() {
 }
 
 #[test]
+fn whoever_must_not_wait_for_the_archive_gets_an_old_root_at_its_next_call() {
+    let (machine, history) = grown(LONG);
+    let (store, calls) = (machine.open(), machine.archive.calls());
+    assert_eq!(store.log().root_at_hand(Slot(10)).unwrap(), None);
+    assert_eq!(machine.archive.calls(), calls);
+    store.maintain(Maintenance::Blocks).unwrap();
+    assert_eq!(store.log().root_at_hand(Slot(10)).unwrap(), Some(history.tree(10).root()));
+}
+
+#[test]
 fn the_newest_blocks_stay_on_the_disk_while_older_ones_are_backfilled_behind_them() {
     let (machine, history) = (Machine::new(small_budgets()), History::of(3000, 8));
     let store = machine.open();
