@@ -119,6 +119,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [one-witness-at-a-time](one-witness-at-a-time.md) | Each witness retires the one before it and links to the next, and an empty one waits for an operator. |
 | [budgets-for-blocks-and-indexes](budgets-for-blocks-and-indexes.md) | Old blocks and pieces of the indexes move to the archive, and no vote waits for them. A start is the same at ten times the packs. |
 | [an-archive-proves-itself](an-archive-proves-itself.md) | A mirror's bucket has the acks and attestations of every block, and a small port serves a copy of it by the names of its packs. |
+| [testing-old-blocks-and-offline-reads](testing-old-blocks-and-offline-reads.md) | Nothing was lost. But no validator signed a checkpoint over archived rows, and an unfinished copy passed for the whole log. |
 | [attacking-catalogues-and-shards](attacking-catalogues-and-shards.md) | An independent test lost no share and hid no payment. But a mirror that had lost its last shard repaired itself for ever, and an outage of a bucket let repairs crowd out new batches. |
 | [attacking-the-witness-and-the-seal](attacking-the-witness-and-the-seal.md) | An independent test forked the log by a runbook, repaired two steps of a proof, and closed the gaps that were admitted. |
 | [fences](fences.md) | A vote can outlive its chunk, so a validator withdraws its votes through the log. Certificates never expire by age. |
