@@ -165,6 +165,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [applications-of-a-gateway](applications-of-a-gateway.md) | Each application has a credential and rights on the listener's access list, and all share the account's keys. |
 | [gateway-failover](gateway-failover.md) | A gateway leaves a hung region in 0.7 s and resends its batches, in place of a takeover. The order's own stall is now most of the wait. |
 | [choosing-and-hedging](choosing-and-hedging.md) | Each batch goes to the carrier that costs least, and is hedged when a later one overtakes it. That replaces moves, probes and advised rates. |
+| [a-predicted-finish](a-predicted-finish.md) | Carriers state the speed of their lanes, and a gateway predicts from that when a batch is dispersed. A model of 128 lanes compares the designs. |
 | [outbox](outbox.md) | Superseded by the page above. The gateway kept payments in two logs and only their keys in an LSM tree, and carried 50,000 a second on one core of its two. |
 | [status-page](status-page.md) | Bulletins on heartbeats let one validator show them all. |
 | [a-key-used-twice](a-key-used-twice.md) | A restart never brings an old process id back, so one that returns shows two processes. |

@@ -18,7 +18,7 @@ use crate::policy::{
 };
 use crate::rules::{
     Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
-    Reader, Retention, Size, Stated, WINDOW, Writer, is_blank,
+    Reader, Retention, Size, Stated, Writer, is_blank,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -720,7 +720,6 @@ impl Payer {
             since: self.waits_from(first)?,
             count: pending.len().saturating_sub(signed.sum()).min(most),
             mean_bytes: pending.mean_bytes()?,
-            is_window_tight: self.unanswered() >= WINDOW / 2,
         })
     }
 }

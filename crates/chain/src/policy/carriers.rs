@@ -393,11 +393,13 @@ impl Carriers {
 
     /// Sends the flight at `place` on the stream `call`.
     fn send(&mut self, now: Duration, network: &mut Network, place: usize, call: CallId) {
+        let speeds = self.pool.speeds;
         let (flight, Some(stream)) = (&mut self.flights.0[place], self.pool.get_mut(call)) else {
             return;
         };
         let (validator, slow_start) = (stream.validator, stream.slow_start(flight.bytes()));
-        let (end, upload_due) = stream.send(now, network, &flight.batch);
+        let dispersal = speeds.dispersal(stream.advice.and_then(|it| it.speed), flight.bytes());
+        let (end, upload_due) = stream.send(now, network, &flight.batch, dispersal);
         let standing = self.pool.standing_mut(validator);
         standing.note_sent(now);
         let warm_bytes = standing.warm_bytes(network.len());

@@ -17,6 +17,7 @@ use super::network::Network;
 use super::parameters::*;
 use super::pool::Pool;
 use super::stream::Stream;
+use crate::rules::WINDOW;
 
 /// The keys that a writer has in no batch.
 #[derive(Clone, Copy, Debug)]
@@ -25,8 +26,6 @@ pub struct Unsigned {
     pub since: Duration,
     pub count: usize,
     pub mean_bytes: usize,
-    /// Whether it has half as many batches unanswered as it may.
-    pub is_window_tight: bool,
 }
 
 /// All that the choice depends on.
@@ -61,13 +60,16 @@ impl<'a> Choice<'a> {
         let cost = |stream: &Stream| {
             // The keys that do not fit go on waiting. Once few more batches may be unanswered, a
             // small one also takes the place of a large one.
-            let shortfall = match unsigned.is_window_tight {
+            let shortfall = match self.is_window_tight() {
                 true => waited
                     .min(LONGEST_SHORTFALL)
                     .mul_f64(1.0 - share(stream, size(stream)) / best_share),
                 false => waited.mul_f64(1.0 - share(stream, advised_size(stream).0)),
             };
-            self.cost(stream, size(stream), false) + shortfall
+            // The batch grows while it waits for the lane's quota.
+            let wait = self.pool.standing(stream).has_quota_at().saturating_sub(self.now);
+            let growth = 1.0 + wait.div_duration_f64(waited.max(BACKLOG_SPACING));
+            self.cost(stream, (size(stream) as f64 * growth) as usize, false) + shortfall
         };
         self.best(self.flights.0.len(), size, is_fit, cost)
     }
@@ -88,8 +90,15 @@ impl<'a> Choice<'a> {
     /// The most bytes that a new batch for `stream` should have.
     pub fn most_bytes(&self, stream: &Stream) -> usize {
         let warm = self.pool.standing(stream).warm_bytes(self.network.len()) * LANE_GROWTH;
-        let most = advised_size(stream).0.min(stream.window.batch_bytes());
+        // Batches that fill the window have passed the gateway's own link, so that is not what limits it.
+        let growth = if self.is_window_tight() { UPLOAD_GROWTH } else { 1 };
+        let most = advised_size(stream).0.min(stream.window.batch_bytes() * growth);
         if stream.is_far() { most.min(warm) } else { most }
+    }
+
+    /// Whether half as many batches are unanswered as may be.
+    fn is_window_tight(&self) -> bool {
+        self.flights.0.len() >= WINDOW / 2
     }
 
     fn may_take(&self, place: usize, stream: &Stream) -> bool {
@@ -97,7 +106,7 @@ impl<'a> Choice<'a> {
         !flight.is_at(stream.validator) && !flight.refusers.contains(&stream.validator)
     }
 
-    fn usable(&self) -> impl Iterator<Item = &'a Stream> + Clone {
+    fn usable(&self) -> impl Iterator<Item = &'a Stream> {
         self.pool.streams().iter().filter(|it| {
             self.pool.is_alive(self.now, it) && !self.network.is_resting(self.now, it.validator)
         })
@@ -157,9 +166,8 @@ impl<'a> Choice<'a> {
             true => Duration::ZERO,
             false => AWAY + stream.window.round_trip() + further,
         };
-        let lateness = self.lateness(stream).max(self.common_lateness(is_hedge));
         away + self.finish(stream, bytes)
-            + lateness * LATENESS_WEIGHT
+            + self.lateness(stream) * LATENESS_WEIGHT
             + self.pool.penalty(self.now, stream, is_hedge)
             + NOTICE * u32::from(stream.has_given_notice())
     }
@@ -188,13 +196,6 @@ impl<'a> Choice<'a> {
         let sendings = self.flights.on(stream.id);
         let late_at = sendings.filter_map(|it| self.late_at(it)).chain(stream.late_at()).min();
         late_at.map_or(Duration::ZERO, |at| self.now.saturating_sub(at))
-    }
-
-    /// If all of several lanes are late, the log is, and a further lane would be too.
-    fn common_lateness(&self, is_hedge: bool) -> Duration {
-        let busy = self.usable().filter(|it| self.flights.uses(it.id));
-        let is_shown = !is_hedge && busy.clone().count() > 1;
-        busy.map(|it| self.lateness(it)).min().filter(|_| is_shown).unwrap_or_default()
     }
 
     /// From when `sending` is a reason to give the next batch to somebody else.

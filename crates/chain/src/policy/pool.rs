@@ -270,7 +270,10 @@ impl Pool {
         let is_wanted = move |id: &ValidatorId| {
             self.to(*id).is_none() && self.standings.get(id).is_none_or(is_due)
         };
-        network.others().take(SURVEYED).filter(is_wanted)
+        // A firm that needs many lanes had better know all the near ones.
+        let used = self.streams.iter().filter(|it| it.used_at.is_some()).count();
+        let count = if used > NEAR_SPARES { usize::MAX } else { SURVEYED };
+        network.others().take(count).filter(is_wanted)
     }
 
     /// The times at which something may become due. The carriers' advice wakes it for the rest.

@@ -62,15 +62,18 @@ impl Stream {
         }
     }
 
-    /// Returns how many of the stream's bytes end with `batch`, and when it is clearly late.
+    /// Returns how many of the stream's bytes end with `batch`, and when it is clearly late. An
+    /// upload may take as long as the `dispersal` that follows it, since it then holds nothing up.
     pub fn send(
         &mut self,
         now: Duration,
         network: &mut Network,
         batch: &SignedBatch,
+        dispersal: Duration,
     ) -> (u64, Duration) {
         network.send(self.id, batch);
-        let late_at = now + self.window.round_trip() * 3 / 2 + self.slow_start(batch.bytes.len());
+        let way = self.window.round_trip() * 3 / 2 + self.slow_start(batch.bytes.len());
+        let late_at = now + way + dispersal.min(UPLOAD_TIME);
         (self.sent_bytes, self.used_at) = (self.sent_bytes + batch.bytes.len() as u64, Some(now));
         if !batch.bytes.is_empty() {
             let (end, on_the_way) = (self.sent_bytes, self.advice.map(|_| self.on_the_way()));

@@ -17,11 +17,13 @@ pub struct UploadWindow {
     batch_bytes: usize,
     /// The shortest time that an upload has taken, which stands for the round trip.
     round_trip: Option<Duration>,
+    /// What would have suited the last upload, if that was late.
+    suited: Option<usize>,
 }
 
 impl Default for UploadWindow {
     fn default() -> Self {
-        Self { batch_bytes: FIRST_UPLOAD_BYTES, round_trip: None }
+        Self { batch_bytes: FIRST_UPLOAD_BYTES, round_trip: None, suited: None }
     }
 }
 
@@ -57,8 +59,14 @@ impl UploadWindow {
         self.note_round_trip(time);
         let allowed = self.round_trip() + UPLOAD_TIME.max(interval) * UPLOADS as u32;
         let fitting = (bytes as f64 * allowed.div_duration_f64(time)) as usize / UPLOADS;
+        // One late upload may have met a stall of either machine, which smaller batches would meet too.
+        let before = std::mem::replace(&mut self.suited, (time > allowed).then_some(fitting));
+        let (is_slow, fitting) = match before.filter(|_| time > allowed) {
+            Some(before) => (true, fitting.max(before)),
+            None => (false, fitting),
+        };
         // A few bytes that were on time do not show what the link takes.
-        if time > allowed || (bytes >= self.batch_bytes / 2 && fitting > self.batch_bytes) {
+        if is_slow || (bytes >= self.batch_bytes / 2 && fitting > self.batch_bytes) {
             let most = (UPLOAD_GROWTH * self.batch_bytes).min(MAX_BATCH_BYTES);
             self.batch_bytes = fitting.clamp(LEAST_UPLOAD_BYTES, most);
         }

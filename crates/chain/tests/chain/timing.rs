@@ -64,6 +64,26 @@ fn a_writer_is_back_within_two_seconds_if_the_other_copy_dies_just_after_its_tak
     }
 }
 
+/// Saves take as long as on four continents, and each copy's home has failed with the other copy.
+#[test]
+fn a_copy_is_the_writer_within_two_seconds_though_its_home_hangs_also_after_a_failed_takeover() {
+    let mut world = World::new();
+    world.save = 10 * TICK;
+    let (mut first, mut standby) = (world.start_writer(config(0)), world.start(config(0)));
+    world.validators[0].conduct = Conduct::Hangs;
+    for (copy, key) in [(&mut standby, "k"), (&mut first, "late")] {
+        let takeovers = world.log.takeovers();
+        copy.pay(world.now, key, "data");
+        let began = world.now;
+        while world.log.takeovers() == takeovers || copy.payer.role() != Role::Writer {
+            world.run_for(copy, TICK);
+        }
+        println!("{:?}", world.now - began);
+        assert!(world.now - began <= seconds(2), "{:?}", world.now - began);
+        world.void_lanes();
+    }
+}
+
 #[test]
 fn a_copy_that_comes_back_without_having_paid_is_given_longer() {
     let mut world = World::new();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelog_core::{Header, LaneSpeed};
 
 use super::parameters::ordering::batch_limit::OFFER_FRAME_BYTES;
-use super::parameters::ordering::batch_timer::{BUSY, QUOTA_SHARE};
+use super::parameters::ordering::batch_timer::{BUSY, MOST_SLACK, QUOTA_SHARE, SLACK_EACH};
 use super::turns::Sender;
 use crate::env::Env;
 
@@ -44,13 +44,18 @@ impl LaneUse {
         self.senders.insert(sender, (rates, now));
     }
 
-    /// `sender` has what the others leave, and at least an even share.
+    /// `sender` has what the others leave, and at least a share by the root of its load (rule D4).
     pub fn speed(&self, env: &Env, link: Link, sender: Sender) -> LaneSpeed {
-        let others =
-            self.senders.iter().filter(|(it, (_, at))| **it != sender && env.now < *at + BUSY);
+        let busy = self.senders.iter().filter(|(_, (_, at))| env.now < *at + BUSY);
+        let others = busy.clone().filter(|(it, _)| **it != sender).map(|it| faded(*it.1, env.now));
+        let weight = |[_, bytes]: [f64; 2]| bytes.sqrt().max(1.0);
+        let (count, weights) = (others.clone().count(), others.clone().map(weight).sum::<f64>());
+        let own =
+            busy.clone().find(|(it, _)| **it == sender).map(|it| weight(faded(*it.1, env.now)));
+        let share = own.map_or(1.0 / (count + 1) as f64, |own| own / (own + weights));
         let left = |all: f64, kind: usize| {
-            let used: f64 = others.clone().map(|(_, it)| faded(*it, env.now)[kind]).sum();
-            (all - used).max(all / (others.clone().count() + 1) as f64)
+            let all = all * (1.0 - (SLACK_EACH * count as f64).min(MOST_SLACK));
+            (all - others.clone().map(|it| it[kind]).sum::<f64>()).max(all * share)
         };
         let (n, k) = (env.thresholds.n as f64, env.thresholds.k as f64);
         // A voter that is too thin for all chunks is left out of some, but its link stays full.
@@ -95,19 +100,21 @@ mod tests {
     }
 
     #[test]
-    fn a_client_has_what_the_busy_others_leave_and_at_least_an_even_share() {
+    fn a_client_has_what_the_busy_others_leave_and_at_least_its_share() {
         let (mut env, mut lane) = (env(), LaneUse::default());
         let header = Header { length: 100_000, ..Header::opening(env.me, Generation(1)) };
         for _ in 0..100 {
             env.now += Duration::from_millis(100);
             lane.on_sealed(env.now, stream(1), &header);
         }
-        let speed = |env: &Env, client| {
+        let speed = |lane: &LaneUse, env: &Env, client| {
             let it = lane.speed(env, link(12.8e6), stream(client));
             (it.bytes_per_s.get() / 100_000, it.pace.as_millis())
         };
-        assert_eq!([speed(&env, 0), speed(&env, 1)], [(33, 444), (44, 222)]);
+        assert_eq!([speed(&lane, &env, 0), speed(&lane, &env, 1)], [(32, 453), (44, 222)]);
+        lane.on_sealed(env.now, stream(0), &Header { length: 10_000, ..header });
+        assert_eq!([speed(&lane, &env, 0).1, speed(&lane, &env, 1).1], [2551, 248]);
         env.now += BUSY;
-        assert_eq!(speed(&env, 0), (44, 222));
+        assert_eq!(speed(&lane, &env, 0), (44, 222));
     }
 }

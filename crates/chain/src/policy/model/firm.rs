@@ -23,6 +23,15 @@ pub struct Load {
     pub bytes: usize,
     /// That of its own link. Without one, it shares its home's.
     pub link: Option<f64>,
+    /// For how long its machine stands still, once in each second.
+    pub stall: Duration,
+}
+
+impl Load {
+    /// When it notices what comes `at` some time.
+    pub fn runs_at(&self, at: Duration) -> Duration {
+        at.max(Duration::from_secs(at.as_secs()) + self.stall)
+    }
 }
 
 /// A stream, as the network sees it.
@@ -143,6 +152,9 @@ impl Firm {
             self.pending.push_back((now, count));
             self.unsigned.push_back((now, count));
         }
+        if now < self.load.runs_at(now) {
+            return;
+        }
         if self.wakes_at <= now {
             self.advance(now, room);
         }
@@ -151,8 +163,7 @@ impl Firm {
             return;
         };
         let (count, mean_bytes) = (self.unsigned.iter().map(|it| it.1).sum(), self.load.bytes);
-        let is_window_tight = self.batches.len() >= WINDOW / 2;
-        let unsigned = Unsigned { since, count, mean_bytes, is_window_tight };
+        let unsigned = Unsigned { since, count, mean_bytes };
         let Some((bytes, most)) = self.carriers.choose(now, &self.network, &unsigned) else {
             return;
         };

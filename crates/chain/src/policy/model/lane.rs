@@ -137,8 +137,12 @@ impl Lane {
 
     pub fn advice(&self, firm: usize, interval: Duration, chunks: f64) -> Advice {
         let others = self.clients.iter().filter(|(id, it)| **id != firm && it.0.0 > 0.2);
-        let left =
-            |all: f64, used: f64| (all - used).max(all / (others.clone().count() + 1) as f64);
+        let (count, weight) = (others.clone().count() as f64, |it: &(Rate, Rate)| it.1.0.sqrt());
+        let own = self.clients.get(&firm).filter(|it| it.0.0 > 0.2).map(weight);
+        let weights: f64 = others.clone().map(|it| weight(it.1)).sum();
+        let share = own.map_or(1.0 / (count + 1.0), |own| own / (own + weights));
+        let usable = (1.0 - 0.02 * count).max(0.8);
+        let left = |all: f64, used: f64| (all * usable - used).max(all * usable * share);
         let (batches, bytes) =
             others.clone().fold((0.0, 0.0), |a, (_, b)| (a.0 + b.0.0, a.1 + b.1.0));
         // Only a downlink that has had a queue is known.

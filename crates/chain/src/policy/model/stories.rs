@@ -42,6 +42,7 @@ fn firms(homes: impl IntoIterator<Item = usize>, per_s: f64, zipf: f64) -> Vec<L
         shape: steady,
         bytes: SHORT,
         link: None,
+        stall: Duration::ZERO,
     };
     weights.into_iter().map(load).collect()
 }
@@ -101,6 +102,18 @@ fn firms_with_long_payments_keep_up() {
         world.rounds = ms(900 + second * 370 % 700);
     })
     .assert_within(4000, 5000, 78);
+}
+
+#[test]
+fn gateways_on_machines_that_keep_stalling_keep_up_with_a_slow_order() {
+    let long = |it| outside(Load { bytes: LONG, ..it });
+    let mut loads = Vec::from_iter(firms(0..40, 150_000.0, 0.5).into_iter().map(long));
+    loads.iter_mut().skip(1).step_by(4).for_each(|it| it.stall = ms(700));
+    let figures = measure("robbed", &loads, 15..45, |second, world| {
+        swing(second, world);
+        world.rounds = ms(1600 + second * 370 % 700);
+    });
+    assert!(figures.p99 <= ms(7000), "{figures}");
 }
 
 #[test]

@@ -212,7 +212,8 @@ impl World {
     ) {
         if !self.lanes[lane].hangs {
             self.told.0 += 1;
-            self.news.insert((at + self.way(firm, lane), self.told.0), (firm, call, event));
+            let at = self.firms[firm].load.runs_at(at + self.way(firm, lane));
+            self.news.insert((at, self.told.0), (firm, call, event));
         }
     }
 

@@ -99,6 +99,10 @@ pub mod batch_timer {
     pub const LONGEST_INTERVAL: Duration = ms(4000);
     /// A lane keeps up with an interval this much longer than its quota's. With less, a queue would never drain.
     pub const ADVICE_SLACK: f64 = 1.15;
+    /// So much of a lane's rates is kept back from a client for each other one, and so much at most. Many
+    /// that used all of them would have a queue that never drains.
+    pub const SLACK_EACH: f64 = 0.02;
+    pub const MOST_SLACK: f64 = 0.2;
     /// The owner uses this fraction of its quota, with this burst, so that voters never delay it.
     pub const QUOTA_SHARE: f64 = 0.9;
     pub const QUOTA_BURST: Duration = ms(1000);
