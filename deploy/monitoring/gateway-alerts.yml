@@ -65,6 +65,14 @@ groups:
           summary: "Reads by topic at {{ $labels.instance }} have stopped, because too few mirrors attest"
           description: Its log and the errors of its reads name the mirrors. See that they run, keep up, and let this gateway read.
 
+      - alert: GatewayReadsWholeBatches
+        expr: tidelog_gateway_reading_whole_batches == 1
+        for: 3m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Reads by topic at {{ $labels.instance }} download the whole log, because too few mirrors attest"
+          description: They stop if the link cannot keep up. Its log names the mirrors. See that they run, keep up, and let this gateway read.
+
       - alert: GatewayMirrorLies
         expr: tidelog_gateway_faulty_mirrors + tidelog_gateway_dissenting_signers > 0
         labels: { severity: page }

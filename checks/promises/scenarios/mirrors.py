@@ -172,9 +172,9 @@ def _expect_reads_without(world, dead: list[int], slot: int):
     if alive >= AGREE:
         return expect_read(world, "N43", when, slot, "a")
     done = read_beside_liars(world, world.cluster, slot, "a", True)
-    got = [done.returncode, done.stdout, all(name_of(it) in done.stderr for it in dead)]
-    what = f"{when}, a payee ({done.stderr[-400:]!r}) exits with, prints, and names them"
-    world.expect("N43", what, got, [1, "", True])
+    got = [done.returncode, bool(done.stdout), all(name_of(it) in done.stderr for it in dead)]
+    what = f"{when}, a payee ({done.stderr[-400:]!r}) exits with, prints anything, and names them"
+    world.expect("N43", what, got, [0, True, True] if alive else [1, False, True])
 
 
 def new_mirrors(world):

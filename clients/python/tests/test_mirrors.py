@@ -7,7 +7,7 @@ from tidelog import Client, Gateway
 pytestmark = pytest.mark.parametrize("created", [3], indirect=True)
 
 
-def test_a_payee_reads_from_the_mirrors_and_takes_nothing_that_too_few_have_attested(created):
+def test_a_payee_reads_from_the_mirrors_and_checks_whole_batches_if_too_few_attest(created):
     # Mirror 6 stays down.
     for node in range(4):
         created.start(node)
@@ -22,8 +22,8 @@ def test_a_payee_reads_from_the_mirrors_and_takes_nothing_that_too_few_have_atte
     assert next(Client(created.cluster).follow(paid.slot)).slot == paid.slot
     assert first().key == first(mirror="mirror-6").key == "invoice"
     assert first(signers=["mirror-5", 6], agree=1).key == "invoice"
-    with pytest.raises(TimeoutError, match="attest.*mirror-6|mirror-6.*attest"):
-        first(signers=["mirror-5", 6], timeout=3)
+    with pytest.warns(UserWarning, match="whole batches.*mirror-6 is missing"):
+        assert first(signers=["mirror-5", 6]).key == "invoice"
 
 
 def test_a_choice_that_cannot_work_is_refused_at_once(created):

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use tidelog_core::{Account, Culprit, KeyNumber, NodeId, Payee, Signers, Slot};
 use tokio::sync::watch;
 
+use crate::fallbacks::Fallbacks;
+
 /// What an operator should know about a client's reads by topic. All of it is forgotten with the client.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Alerts {
@@ -18,6 +20,8 @@ pub struct Alerts {
     pub dissenting: BTreeSet<String>,
     /// Why a read has been waiting for its signers for some seconds, if one has.
     pub waiting: Option<String>,
+    /// Why reads download and check whole batches in place of attested pages, if they do.
+    pub reading_whole: Option<String>,
     /// How many reads have ended with [`Error::Unattested`](crate::Error::Unattested).
     pub unattested_reads: u64,
 }
@@ -42,6 +46,7 @@ impl SharedFindings {
             waiting,
             is_fetching,
             fetch_failure,
+            fallbacks: Fallbacks::default(),
         }))
     }
 
@@ -94,12 +99,20 @@ pub(crate) struct Findings {
     pub is_fetching: bool,
     /// Why the last such fetch has failed, if it has.
     pub fetch_failure: Option<String>,
+    pub fallbacks: Fallbacks,
 }
 
 impl Findings {
     /// Whether signers contradict each other about a block that is yet to be judged.
     pub fn is_contested(&self) -> bool {
         self.payee.contestants().next().is_some()
+    }
+
+    /// Whether a read may download whole batches now. A dispute is judged first, since it may refute
+    /// pages that the read has already given.
+    pub fn allow_a_fallback(&self) -> bool {
+        let is_disputed = self.is_contested() || self.is_fetching || self.fetch_failure.is_some();
+        !is_disputed && self.fallbacks.obstacle().is_none()
     }
 
     fn contestants(&self) -> BTreeSet<String> {
@@ -117,6 +130,7 @@ impl Findings {
         let waiting = self.waiting.iter().find(|it| is_held(it)).map(ToString::to_string);
         let (dissenting, unattested_reads) = (self.contestants(), self.unattested_reads);
         let mut alerts = Alerts { dissenting, waiting, unattested_reads, ..Alerts::default() };
+        alerts.reading_whole = self.fallbacks.reason();
         for (culprit, _) in self.payee.culprits() {
             match *culprit {
                 Culprit::Node(node) => alerts.faulty.push(self.name(node)),

@@ -43,6 +43,7 @@ mod entries;
 mod entry;
 mod epochs;
 mod error;
+mod fallbacks;
 mod findings;
 mod fork_watch;
 mod fresh_acks;

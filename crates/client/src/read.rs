@@ -8,7 +8,7 @@
 //! log grows, so one that lasts gets a barrier too.
 //!
 //! No payer has signed what the slots before the cut-over list, so a read by topic that rests on attestations
-//! downloads those whole (rule X15).
+//! downloads those whole (rule X15). So it does while too few signers attest ([`fallbacks`](crate::fallbacks)).
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,12 +18,14 @@ use tidelog_api::ReadRequest;
 use tidelog_core::{Meaning, NodeId, Position, Slot, SlotKind, ValidatorId};
 use tokio::time::{Instant, timeout};
 
+use crate::fallbacks::Fallbacks;
 use crate::page::Match;
 use crate::page_stream::{PageStream, Served};
 use crate::race::Race;
 use crate::recent_head::fresh_head;
 use crate::repeats::Repeats;
 use crate::sources::Plan;
+use crate::unserved::cause;
 use crate::validators::Validators;
 use crate::vetting::Vetting;
 use crate::{Error, Page};
@@ -32,6 +34,8 @@ use crate::{Error, Page};
 const LONG_READ: Duration = Duration::from_secs(10);
 /// How often a read that waits looks whether its end is known, or its signers are ahead of it.
 const END_CHECK: Duration = Duration::from_millis(250);
+/// Signers are back if they attest this soon. That is sooner than a read falls back again.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to read.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +85,8 @@ pub(crate) struct Scope {
     pub needs_checkpoints: bool,
     /// Whether the pages of a topic keep their proofs. [`Reader::hear_all`] must then follow each.
     pub keeps_evidence: bool,
+    /// Whether it waits or fails while too few signers attest, and downloads no whole batches.
+    pub never_falls_back: bool,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
     /// Whom to ask first.
@@ -101,6 +107,10 @@ pub struct Reader {
     vetting: Option<Arc<Vetting>>,
     /// Whether such a read is before the cut-over, or at an offline mirror.
     reads_whole: bool,
+    /// While it downloads whole batches for lack of attestations: how long it has waited for the next page.
+    fallback: Option<Duration>,
+    /// The end of the slots that pages had proven to exist before that.
+    proven: Slot,
     /// The epoch in which those two were started.
     epoch: u64,
     /// How they have failed, until it is known whether a handover was the cause.
@@ -128,6 +138,8 @@ impl Reader {
             race: None,
             vetting: None,
             reads_whole: validators.options.offline.is_some(),
+            fallback: None,
+            proven: Slot(0),
             epoch: validators.epochs.newest(),
             failure: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
@@ -185,24 +197,103 @@ impl Reader {
     }
 
     async fn receive_vetted(&mut self) -> Result<Option<Page>, Error> {
-        let takes_signers =
-            self.scope.topic.is_some() && self.read.verify && !self.scope.needs_checkpoints;
-        if takes_signers && self.vetting.is_none() && self.validators.options.offline.is_none() {
-            self.vetting = Vetting::start(&self.validators, self.next, self.scope.keeps_evidence)?;
+        loop {
+            let takes_signers = self.scope.topic.is_some()
+                && self.read.verify
+                && !self.scope.needs_checkpoints
+                && self.validators.options.offline.is_none();
+            let may_fall_back =
+                takes_signers && !self.scope.keeps_evidence && !self.scope.never_falls_back;
+            let falls_back = may_fall_back
+                && fallbacks(&self.validators, |it| it.covers(self.next)).unwrap_or(false);
+            if falls_back != self.fallback.is_some() {
+                if let Some(vetting) = &self.vetting {
+                    vetting.hear_all(Duration::ZERO).await?;
+                }
+                self.proven = self.proven_end().unwrap_or_default();
+                (self.race, self.vetting) = (None, None);
+                self.fallback = falls_back.then_some(Duration::ZERO);
+            }
+            if falls_back {
+                match self.receive_whole().await {
+                    Some(page) => return Ok(page),
+                    None => continue,
+                }
+            }
+            if takes_signers && self.vetting.is_none() {
+                self.vetting =
+                    Vetting::start(&self.validators, self.next, self.scope.keeps_evidence)?;
+            }
+            let Some(vetting) = self.vetting.clone() else { return self.receive().await };
+            let follows = self.read.follow;
+            let page = tokio::select! {
+                biased;
+                page = self.receive() => page.map_err(|error| vetting.blame(error)),
+                failure = vetting.failure(follows, may_fall_back) => {
+                    let why = failure?;
+                    fallbacks(&self.validators, |it| it.begin(self.next, why));
+                    // An epoch without signers may have begun, which only the caller notices.
+                    tokio::task::yield_now().await;
+                    continue;
+                }
+            };
+            vetting.advance_to(self.next);
+            if matches!(page, Ok(None)) {
+                // A dissent that has come since the last page must be judged before the read succeeds.
+                vetting.hear_all(Duration::ZERO).await?;
+            }
+            return page;
         }
-        let Some(vetting) = self.vetting.clone() else { return self.receive().await };
-        let follows = self.read.follow;
-        let page = tokio::select! {
-            biased;
-            page = self.receive() => page.map_err(|error| vetting.blame(error)),
-            error = vetting.failure(follows) => Err(error),
+    }
+
+    /// The next page of a fallback, or the read's end. `None` if it is time to look whether the fallback goes on.
+    async fn receive_whole(&mut self) -> Option<Option<Page>> {
+        let (from, began) = (self.next, Instant::now());
+        if let Some(slot) = fallbacks(&self.validators, |it| it.take_probe(from)).flatten() {
+            self.probe_signers(slot);
+        }
+        let outcome = timeout(END_CHECK, self.receive()).await;
+        let waited = self.fallback.replace(Duration::ZERO).unwrap_or_default() + began.elapsed();
+        match outcome {
+            Ok(Ok(Some(page))) => {
+                let note =
+                    |it: &mut Fallbacks| it.handle_page(from..self.next, page.retrieved, waited);
+                if fallbacks(&self.validators, note) == Some(false) {
+                    // The source may be what is slow, or may overstate the log's length.
+                    self.validators.ranking.on_setback(NodeId(page.validator.0));
+                    self.scope.first = None;
+                }
+                return Some(Some(page));
+            }
+            Ok(Ok(None)) => return Some(None),
+            Ok(Err(error)) => {
+                fallbacks(&self.validators, |it| it.handle_unserved(&cause(&error)));
+                self.scope.never_falls_back = !self.read.follow;
+            }
+            Err(_) => self.fallback = Some(waited),
+        }
+        None
+    }
+
+    /// Ends the fallback if `slot` can soon be read with attestations. That goes on though this read ends.
+    fn probe_signers(&self, slot: Slot) {
+        let (topic, first) = (self.scope.topic.clone(), self.scope.first);
+        let scope = Scope {
+            topic,
+            first,
+            until: Some(slot.next()),
+            never_falls_back: true,
+            ..Scope::default()
         };
-        vetting.advance_to(self.next);
-        if matches!(page, Ok(None)) {
-            // A dissent that has come since the last page must be judged before the read succeeds.
-            vetting.hear_all(Duration::ZERO).await?;
-        }
-        page
+        let read = Read { from: Position { slot, index: 0 }, follow: true, ..Read::default() };
+        let mut probe = Self::new(self.validators.beside_pages(), read, scope);
+        tokio::spawn(timeout(PROBE_TIMEOUT, async move {
+            while let Some(Ok(page)) = probe.next().await {
+                if page.next > slot {
+                    fallbacks(&probe.validators, |it| it.handle_attested(slot));
+                }
+            }
+        }));
     }
 
     async fn receive(&mut self) -> Result<Option<Page>, Error> {
@@ -260,6 +351,10 @@ impl Reader {
                     (self.reads_whole, self.race) = (false, None);
                 }
                 narrow(&mut page, topic);
+            } else if let Some(topic) =
+                self.scope.topic.as_ref().filter(|_| self.fallback.is_some())
+            {
+                narrow(&mut page, topic);
             }
             let earliest = self.barrier.into_iter().chain(barrier).min();
             let has_new_barrier = std::mem::replace(&mut self.barrier, earliest) != earliest;
@@ -282,7 +377,8 @@ impl Reader {
 
     /// The end of the slots that a page has proven to exist, if the read still waits for their attestations.
     fn proven_end(&self) -> Option<Slot> {
-        self.vetting.as_ref().map(|it| it.proven_end()).filter(|end| self.next < *end)
+        let end = self.vetting.as_ref().map(|it| it.proven_end()).unwrap_or_default();
+        Some(end.max(self.proven)).filter(|end| self.next < *end)
     }
 
     /// The slot before which the read ends, whatever a source goes on sending, if that is known.
@@ -320,7 +416,11 @@ impl Reader {
             proofs: self.read.verify,
             // One barrier is enough, however many sources it asks later. Another would need a quorum again.
             current: self.read.current && self.barrier.is_none(),
-            topic: self.scope.topic.clone().filter(|_| !self.reads_whole),
+            topic: self
+                .scope
+                .topic
+                .clone()
+                .filter(|_| !self.reads_whole && self.fallback.is_none()),
             until: self
                 .scope
                 .until
@@ -361,6 +461,12 @@ impl Reader {
         let next = cut_at.unwrap_or(Position { slot: self.next, index: 0 }).max(start);
         Page { next: next.slot, next_index: next.index, retrieved, current, ..page }
     }
+}
+
+/// `None` for a client that has no signers.
+fn fallbacks<T>(validators: &Validators, change: impl FnOnce(&mut Fallbacks) -> T) -> Option<T> {
+    let findings = validators.epochs.members().findings.clone().ok()??;
+    Some(findings.update(|it| change(&mut it.fallbacks)))
 }
 
 /// Turns a page of whole slots into one with what they list under `topic` (rule E5).

@@ -102,10 +102,10 @@ impl Scan {
             let scope = Scope {
                 topic,
                 needs_checkpoints: true,
-                keeps_evidence: false,
                 until: Some(self.until),
                 first: Some(witness),
                 longest_lull,
+                ..Scope::default()
             };
             Reader::new(self.validators.clone(), read, scope)
         });

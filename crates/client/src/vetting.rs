@@ -209,19 +209,28 @@ impl Vetting {
         }
     }
 
-    /// Ends with the error of a read that its signers cannot serve. One that `follows` outlasts signers that are
-    /// down or late, and raises an alert meanwhile. Cancelling this loses nothing.
-    pub async fn failure(&self, follows: bool) -> Error {
+    /// Ends once the signers cannot serve the read: with why it is to download whole batches, if it
+    /// `may_fall_back`, or else with its error. One that `follows` outlasts signers that are down or
+    /// late, and raises an alert meanwhile. Cancelling this loses nothing.
+    pub async fn failure(&self, follows: bool, may_fall_back: bool) -> Result<String, Error> {
         let mut findings = self.findings.subscribe();
         loop {
-            if let Err(misled) = self.review() {
-                return misled;
-            }
+            self.review()?;
             self.judge_block();
-            let are_down = self.are_too_many_down();
-            let is_hopeless = !follows && (are_down || self.are_overdue());
-            if is_hopeless || self.findings.borrow().payee.has_too_few_signers() {
-                return self.give_up();
+            if self.findings.borrow().payee.has_too_few_signers() {
+                return Err(self.give_up());
+            }
+            let (left, is_held) = (self.signers_left(), self.held.lock().is_some());
+            let mut are_down = left < self.signers.agree();
+            if may_fall_back && self.findings.borrow().allow_a_fallback() {
+                if self.is_held_for(PATIENCE) || (are_down && is_held) {
+                    return Ok(self.explain_wait());
+                }
+                // While any signer is left, the next slot can be read whole.
+                are_down = left == 0;
+            }
+            if !follows && (are_down || self.are_overdue()) {
+                return Err(self.give_up());
             }
             let was_raised = self.alert.lock().is_some();
             let mut alert = None;
@@ -373,8 +382,8 @@ impl Vetting {
             && block.is_some_and(|it| heard(it) < self.signers.agree())
     }
 
-    /// Whether the signers that have been failing for a while leave too few for what the read needs next.
-    fn are_too_many_down(&self) -> bool {
+    /// How many signers may attest to what the read needs next. The others are faulty, or have been failing for a while.
+    fn signers_left(&self) -> usize {
         let held = self.held.lock().as_ref().map(|(_, claim)| claim.block().first_slot);
         let (findings, received) = (self.findings.borrow(), self.received.borrow());
         let needed = received.next().max(held.unwrap_or_default());
@@ -385,7 +394,7 @@ impl Vetting {
         let left = (self.signers.iter().zip(&received.signers)).filter(|(signer, from)| {
             !is_down(from) && !findings.payee.is_proven(Culprit::Node(signer.id))
         });
-        left.count() < self.signers.agree()
+        left.count()
     }
 
     fn explain_wait(&self) -> String {
@@ -411,7 +420,9 @@ impl Vetting {
                 (None, None) => format!("{name} has not failed"),
             }
         });
-        let parts = Vec::from_iter(parts.chain(findings.fetch_failure.clone())).join("; ");
+        let obstacle = findings.fallbacks.obstacle().map(String::from);
+        let parts =
+            Vec::from_iter(parts.chain(findings.fetch_failure.clone()).chain(obstacle)).join("; ");
         let slot = received.next().max(claim.map(|it| it.block().first_slot).unwrap_or_default());
         format!("{} of the signers must attest to slot {slot}: {parts}", self.signers.agree())
     }

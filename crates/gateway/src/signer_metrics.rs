@@ -13,7 +13,8 @@ pub struct SignerMetrics(pub Client);
 
 impl Collector for SignerMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
-        let Alerts { faulty, lying_keys, dissenting, waiting, unattested_reads } = self.0.alerts();
+        let Alerts { faulty, lying_keys, dissenting, waiting, reading_whole, unattested_reads } =
+            self.0.alerts();
         let mut show = |name, help, metric: &dyn EncodeMetric| {
             metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
         };
@@ -37,6 +38,11 @@ impl Collector for SignerMetrics {
                 "waiting_for_signers",
                 "1 while a read by topic lacks attestations.",
                 waiting.iter().len(),
+            ),
+            (
+                "reading_whole_batches",
+                "1 while reads by topic download whole batches for lack of attestations.",
+                reading_whole.iter().len(),
             ),
         ];
         for (name, help, value) in gauges {

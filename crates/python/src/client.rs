@@ -130,6 +130,10 @@ impl Client {
         Ok(self.0.get()?.client.cluster().handover_tables(epoch))
     }
 
+    fn reading_whole(&self) -> PyResult<Option<String>> {
+        Ok(self.0.get()?.client.alerts().reading_whole)
+    }
+
     fn head(&self, py: Python<'_>) -> PyResult<Results> {
         let patience = self.0.get()?.clone();
         Results::of(py, |outlet| async move {

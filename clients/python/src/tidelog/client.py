@@ -254,6 +254,7 @@ class Client:
 
         With a `topic` it yields only the payments of that, and downloads little else. That none is left
         out is proven too, which waits for the signers, or without any until f + 1 validators have the slots.
+        While too few signers attest, it warns and checks whole batches, if the link carries those.
 
         With `since` and `until` it yields only those with `since <= time < until`, and ends once the log has
         reached `until`. That raises `Refused` if the log has no time there.
@@ -290,7 +291,12 @@ class Client:
         on_unreadable: Callable[[Unreadable], object],
     ) -> Iterator[Counted]:
         with running(self._native.entries(first, topic, unsigned, memos, period)) as pages:
+            was_whole = False
             for page in pages:
+                why = self._native.reading_whole() if topic is not None else None
+                if why and not was_whole:
+                    warn(f"whole batches are being downloaded, since {why}", stacklevel=2)
+                was_whole = why is not None
                 for slot, index, millis, data, signed in page:
                     time = time_of(millis) if millis else None
                     if signed:

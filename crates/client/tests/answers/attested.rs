@@ -276,10 +276,11 @@ async fn a_lying_payer_needs_as_many_mirrors_as_must_agree() {
 async fn with_two_mirrors_dead_a_read_names_them_and_takes_nothing_from_the_third() {
     let log = honest_log(2);
     let (client, _) = client(&log, [reporting(&truth(&log)), dead(), dead()], Options::default());
-    assert_eq!(
-        unattested(&client, false).await.split_once("; ").unwrap().1,
-        "mirror-5 is missing (it is down); mirror-6 is missing (it is down)"
-    );
+    // The third serves no whole batches.
+    let why = unattested(&client, false).await;
+    let causes = "; mirror-5 is missing (it is down); mirror-6 is missing (it is down); \
+                  whole batches cannot be read (";
+    assert!(why.contains(causes), "{why}");
     assert_eq!(client.alerts().unattested_reads, 1);
 }
 

@@ -193,7 +193,7 @@ fn a_lying_payer_misleads_a_payee_only_with_as_many_mirrors_as_must_agree() {
 }
 
 #[test]
-fn a_payee_outlasts_one_dead_mirror_and_names_two() {
+fn a_payee_outlasts_one_dead_mirror_and_checks_whole_batches_while_two_are_dead() {
     let mut cluster = Cluster::mirrored(3);
     let mut payer = Writer::new(&cluster, 0);
     let mut follow = cluster.command(&["read", "--follow", "--topic", TOPIC]);
@@ -212,15 +212,31 @@ fn a_payee_outlasts_one_dead_mirror_and_names_two() {
     payer.extend(&[payment("three", TOPIC, "3")]);
     let names_both =
         |said: &str| said.contains("mirror-4 is missing") && said.contains("mirror-5 is missing");
-    let (data, succeeds, said) = read(&cluster, &[]);
-    assert!(data.is_empty() && !succeeds && names_both(&said) && said.contains("remedy"), "{said}");
-    until("the follower says why it waits", || {
-        names_both(&fs::read_to_string(cluster.path("follower.log")).unwrap())
-    });
-    assert_reads(&cluster, &["--signers", "mirror-5,mirror-6", "--agree", "1"], &["1", "2", "3"]);
-
-    cluster.start(4);
+    let said = assert_reads(&cluster, &[], &["1", "2", "3"]);
+    assert!(names_both(&said) && said.contains("check whole batches"), "{said}");
     assert!(lines.next().unwrap().ends_with("@payer-0/three 3"));
+    assert!(names_both(&fs::read_to_string(cluster.path("follower.log")).unwrap()));
+    let one_signer = ["--signers", "mirror-5,mirror-6", "--agree", "1"];
+    assert!(!assert_reads(&cluster, &one_signer, &["1", "2", "3"]).contains("whole batches"));
+
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let reads_whole = || {
+        block_on(async {
+            let (status, page) = send(app.get("/v1/log?topic=bravo")).await;
+            assert!(status == 200 && page.to_string().contains("three"), "{status} {page}");
+            app.metric("reading_whole_batches").await == 1
+        })
+    };
+    assert!(reads_whole());
+    cluster.start(4);
+    cluster.until_ready(4);
+    until("the gateway takes attested pages again", || !reads_whole());
+    payer.extend(&[payment("four", TOPIC, "4")]);
+    assert!(lines.next().unwrap().ends_with("@payer-0/four 4"));
+
+    (4..7).filter(|it| *it != 5).for_each(|mirror| cluster.kill(mirror));
+    let (data, succeeds, said) = read(&cluster, &[]);
+    assert!(data.is_empty() && !succeeds && said.contains("remedy"), "{said}");
 }
 
 #[test]
@@ -236,8 +252,14 @@ fn mirrors_that_began_later_say_so_and_attest_from_there() {
         cluster.until_ready(node);
     }
     assert_reads(&cluster, &["--from", &from, "--signers", "4,5,6"], &["2"]);
+    let said = assert_reads(&cluster, &[], &["1", "2"]);
+    assert!(
+        said.matches("begins at slot").count() == 2 && said.contains("whole batches"),
+        "{said}"
+    );
+    cluster.kill(4);
     let (data, succeeds, said) = read(&cluster, &[]);
-    assert!(data.is_empty() && !succeeds && said.matches("begins at slot").count() == 2, "{said}");
+    assert!(data.is_empty() && !succeeds && said.contains("begins at slot"), "{said}");
 }
 
 #[test]
