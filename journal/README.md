@@ -221,6 +221,8 @@ the code, flags and documents that they name may not exist in this one. Of its w
 | [cohorts](cohorts.md) | Each payment is also listed under its validity, so one tiny payment cannot force gigabytes of look back. No look back is repeated. |
 | [restoring-by-chunks](restoring-by-chunks.md) | A lost disk costs a kth of the log, and waits for nobody's download. Every voter keeps a share for ever, so releases and recodings are gone. |
 | [mirrors](mirrors.md) | Nodes with fast links and no vote download and serve the log, because mailboxes would double every owner's upload. |
+| [payees-that-keep-up](payees-that-keep-up.md) | Shards on full links spent a quarter of them on second copies. Four smaller faults held payees up besides. |
+| [falling-back-to-whole-batches](falling-back-to-whole-batches.md) | While too few mirrors attest, a payee tries whole batches, and keeps to them if its link does. |
 | [shards](shards.md) | A mirror deals its batches to shards and keeps no map of them. Fetching a dead shard's slots again at first cost payees seconds. |
 | [following-without-a-seat](following-without-a-seat.md) | Types keep a mirror out of every count, its log may begin at any block, and for a fresh batch it believes nobody's claim to have it. |
 | [running-mirrors](running-mirrors.md) | A mirror is added by a signed file and a reload, and orders one barrier at each start to learn whether it has caught up. Turning downloads off broke three kinds of receipt. |

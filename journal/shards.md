@@ -68,7 +68,7 @@ A follower cannot tell a hung mirror from an idle log, but its signers' attestat
 
 **The miss that remains is a mirror's lag.** The last three runs also recorded that. In both that failed, one of the two mirrors that are not paused fell 3 s behind while a shard was throttled, and was still 4 to 5 s behind 10 s after that had ended.
 The payee noticed only when the third mirror was paused. In the run that passed, the lag stayed under 0.8 s. So the waits at 60 to 70 s in the earlier runs probably had this cause too, and not the two that I gave them above.
-Three shards of 60 Mbps have little room for a log of 140 Mbps with its packets' headers, and second deals may take up to a quarter more. Why the mirror catches up so slowly afterwards is not traced.
+Three shards of 60 Mbps have little room for a log of 140 Mbps with its packets' headers, and second deals may take up to a quarter more. [That was the cause](payees-that-keep-up.md).
 The payee received 1.45 to 1.6 times its payments in calm windows, and up to 2.15 times in others.
 
 **One fault was found by reading.** A page that was late counted towards the usual time. So a shard that only the payee could not reach made every wait longer than the last. Now only shards' own answers count, and a late shard rests for 3 s.

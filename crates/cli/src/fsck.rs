@@ -14,12 +14,13 @@ use tidelog_node::Config;
 use tidelog_node::config::proofs;
 use tidelog_protocol::wire::shows_unlisted_loss;
 use tidelog_store::{
-    Error, FSCK_NOTE, FolderDisk, Inspection, durable, fsck, rebuild, withdraw_fsck_note,
+    Error, FSCK_NOTE, FolderDisk, Inspection, ShardInspection, durable, fsck, fsck_shard, rebuild,
+    withdraw_fsck_note,
 };
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The validator's or mirror's node.toml
+    /// The node.toml of a validator, mirror or shard
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
     /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
@@ -38,11 +39,6 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
-    anyhow::ensure!(
-        !config.me().is_shard(),
-        "a shard checks its own data while it runs, and its mirror fetches again whatever is damaged\n\
-         remedy: start it, and watch `tidelog status`"
-    );
     let disk = open_stopped(&config, &args.config, args.rebuild)?;
     let (archive, opening) = (config.archive(disk.clone())?, config.store_opening());
     let style =
@@ -52,6 +48,11 @@ pub fn run(args: Args) -> Result<()> {
         bar.set_length(all.0);
         bar.set_position(done.0);
     };
+    if config.me().is_shard() {
+        let inspection = fsck_shard(disk, archive, (opening, args.rebuild), show);
+        bar.finish_and_clear();
+        return report_on_shard(&inspection?, &config, &args);
+    }
     let inspection = match args.rebuild {
         true => rebuild(disk.clone(), archive, opening),
         false => fsck(disk.clone(), archive, opening, show),
@@ -119,6 +120,32 @@ pub fn run(args: Args) -> Result<()> {
         "some of {}'s data could not be read, so it is unchecked\n\
          remedy: see to the cause and run this again; if a file stays unreadable, move it out of \
          the data folder and run this with --rebuild, and what it held is fetched from peers",
+        config.me()
+    );
+    Ok(())
+}
+
+fn report_on_shard(inspection: &ShardInspection, config: &Config, args: &Args) -> Result<()> {
+    let (ShardInspection { slots, damaged_slots, damaged_files }, mut out) =
+        (inspection, io::stdout());
+    if args.json {
+        writeln!(out, "{}", serde_json::to_string(inspection)?)?;
+    } else {
+        writeln!(out, "intact slots    {slots}")?;
+        damaged_slots.iter().try_for_each(|slot| writeln!(out, "DAMAGED slot    {slot}"))?;
+        damaged_files.iter().try_for_each(|file| writeln!(out, "DAMAGED file    {file}"))?;
+    }
+    let next_step = match args.rebuild || damaged_slots.is_empty() {
+        true => {
+            "start it: its mirror fetches again what it has lost, and a damaged file is listed until its turn for the archive"
+        }
+        false => {
+            "run this with --rebuild before you start it, or it goes on listing those slots until one is read"
+        }
+    };
+    ensure!(
+        damaged_slots.is_empty() && damaged_files.is_empty(),
+        "{} has damaged data\nremedy: check the hardware, and {next_step}",
         config.me()
     );
     Ok(())

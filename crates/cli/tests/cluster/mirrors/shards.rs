@@ -193,6 +193,28 @@ fn a_payee_takes_the_slots_of_a_dead_shard_from_another_mirror() {
 }
 
 #[test]
+fn fsck_finds_a_damaged_batch_of_a_shard_and_its_mirror_fetches_that_again() {
+    let mut market = Market::new(1, 1);
+    market.pay(3);
+    market.until_all_are_held_at(&market.ports([5]));
+    market.cluster.kill(5);
+    let fsck = ["fsck", "--config", &market.cluster.config(5)];
+    assert!(market.cluster.ok(&fsck).starts_with("intact slots"));
+
+    let folder = market.cluster.path(&fsck[2].replace("node.toml", "data/slots"));
+    let files = fs::read_dir(folder).unwrap().map(|it| it.unwrap().path());
+    let segment = files.max_by_key(|it| it.metadata().unwrap().len()).unwrap();
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[5000] ^= 1;
+    fs::write(&segment, &bytes).unwrap();
+    assert!(market.cluster.refusal(&fsck).contains("has damaged data"));
+    assert_eq!(fs::read(&segment).unwrap(), bytes);
+    assert!(market.cluster.refusal(&[&fsck[..], &["--rebuild"]].concat()).contains("start it"));
+    market.cluster.start(5);
+    market.until_all_are_held_at(&market.ports([5]));
+}
+
+#[test]
 fn what_a_wiped_shard_held_is_fetched_again() {
     let mut market = Market::new(1, 2);
     let ports = market.ports([5, 6]);
