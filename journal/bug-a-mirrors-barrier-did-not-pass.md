@@ -1,10 +1,10 @@
 # A mirror's barrier did not pass for three minutes
 
-**Found by** seed 903101279 of the histories with mirrors, one of 2,000. It is open, and caeb130e fails it too.
+**Found by** seed 903101279 of the histories with mirrors, one of 2,000, in c7995528.
 
 **How it showed.** Two of seven validators lie in agreement, and the log orders only in bursts. The mirror has every slot, and its current read gets no answer in 180 s. No answer is wrong.
 
-**Cause.** It is not traced. The log's slowness may be all of it. The mirror had also found damage in its own blocks earlier.
+**Cause.** A trace of that seed on c7995528 shows that barriers did pass, one every 15 to 41 s, which is one or two bursts of the log. A follower asks for one barrier at a time, and the history had left it a queue of earlier ones. The awaited barrier stood behind them.
 
-**Test.** `a_mirror_passes_a_barrier_within_three_minutes_beside_liars` failed up to c7995528. Protocol 5 gives the seed another history, which passes.
-That shows no fix, so the bug stays open. Trace it on c7995528.
+**A real mirror has no such queue.** Its client port has one barrier open, which all waiting reads share, and gives a read up after 10 s. So a current read there waits for two barriers at most, and nothing was changed.
+A history can still fail in this way, since the simulator hands the follower each read by itself.

@@ -73,3 +73,26 @@ The target is 6 ns, and nothing was changed for it. This is a new profile of a m
 
 The first three and the kernel's two copies are a floor of about 2.5 ns. No single change is worth over a tenth, so 6 would take fewer copies, larger parts and fewer threads together.
 It does not limit shards: the fastest in `iso-128` took 390 Mbps, which is 0.7 of a core at 14 ns. The tunnels between the machines took more than the product did.
+
+## At 128 validators, what is left
+
+These are one run each, with the mends of the dealer and the estimate. Other tenants took 15% of the median machine's processors. In `firms-128` the payee's p99 was 1,647 ms.
+
+**`iso-128` still misses.** The rows are means in Mbps from about 20 to 44 s, when the log grew by 2,500.
+
+| mirror | its shards' links | received | kept | slots behind at 45 s |
+| --- | --- | --- | --- | --- |
+| us-east | 5,400 | 3,450 | 2,600 | 1,500 |
+| europe | 4,000 | 2,350 | 1,700 | 4,000 |
+| asia | 5,200 | 2,700 | 2,050 | 3,400 |
+
+Once all caps were lifted, two mirrors took 8,200 Mbps, so processors are not the limit. The payee received 1.1 bytes for each of its payments in most seconds, and waited for saving and for the second mirror.
+
+- Shards of every size used about 60% of their links. Those under 320 Mbps still lost 3 to 5 Mbps of packets, so their traffic comes in bursts.
+- They received 1.3 bytes for each that they kept, and thin ones 1.5 to 1.6. The run does not say how much of that is second deals. We suspect chunks that are asked for in place of slow ones, which the runs at 16 validators hardly have.
+- Validators used 50 to 70% of their uplinks. The 28 with under 80 Mbps still served 19 Mbps each, and k = 43 chunks wait for the slowest.
+
+The next thing to try is the dealer's rule for chunks: a shard with a backlog asks for no stand-in, except for its oldest batch. The model of retrieval needs swinging uplinks to judge that.
+
+**In `drop-128` the payee's p99 was 9.9 s.** All three unsharded mirrors were 2 to 10 s behind for most of the run, with 10 to 40% of their processors stolen. None took much over 600 Mbps of its 2,000, and the log needs about 510.
+In the run before, the thread of the tunnel between the machines had 89 to 97% of a core at that rate. The payee was another 2 to 4 s behind the second mirror and saving, and received 1.3 to 2 times its payments. Comparing sources on a link that is nearly full is still too dear.

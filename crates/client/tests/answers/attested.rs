@@ -275,13 +275,26 @@ async fn a_lying_payer_needs_as_many_mirrors_as_must_agree() {
 #[tokio::test]
 async fn with_two_mirrors_dead_a_read_names_them_and_takes_nothing_from_the_third() {
     let log = honest_log(2);
-    let (client, _) = client(&log, [reporting(&truth(&log)), dead(), dead()], Options::default());
-    // The third serves no whole batches.
+    let client = client_without_batches([reporting(&truth(&log)), dead(), dead()]);
     let why = unattested(&client, false).await;
     let causes = "; mirror-5 is missing (it is down); mirror-6 is missing (it is down); \
                   whole batches cannot be read (";
     assert!(why.contains(causes), "{why}");
     assert_eq!(client.alerts().unattested_reads, 1);
+}
+
+#[tokio::test]
+async fn with_two_mirrors_dead_a_read_checks_whole_batches_and_the_third_cannot_mislead_it() {
+    let (log, shown) = cheating_log();
+    let lying = reporting(&truth(&log).lying(1, Some(shown)));
+    let (cheated, _) = client(&log, [lying, dead(), dead()], Options::default());
+    assert!(read(&cheated).await.is_empty());
+
+    let log = honest_log(2);
+    let (client, _) = client(&log, [reporting(&truth(&log)), dead(), dead()], Options::default());
+    assert_eq!(read(&client).await, ["1", "2"]);
+    let why = client.alerts().reading_whole.unwrap();
+    assert!(why.ends_with("mirror-5 is missing (it is down); mirror-6 is missing (it is down)"));
 }
 
 #[tokio::test]
@@ -295,8 +308,7 @@ async fn a_follower_says_whom_it_waits_for_and_goes_on_when_a_second_mirror_atte
     // The third passes the first mirror's attestations off as its own.
     let copy = reporting(&truth(&log));
     let parrot: Conduct = Box::new(move |_, request| copy(4, request));
-    let (client, _) =
-        client(&log, [reporting(&truth(&log)), returning, parrot], Options::default());
+    let client = client_without_batches([reporting(&truth(&log)), returning, parrot]);
     let mut reader =
         client.entries(Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() });
     let names_both =

@@ -75,8 +75,9 @@ async fn a_read_by_topic_turns_to_the_mirror_that_a_charter_adds() {
     cluster.enter(3);
     cluster.nodes[MIRROR].lock().epoch = 2;
     client.update().await.unwrap();
-    let refusal = payers(&client, Some(TOPIC)).await.unwrap_err();
-    assert!(matches!(&refusal, Error::Unattested(why) if why.contains("in epoch 2")), "{refusal}");
+    assert_eq!(payers(&client, Some(TOPIC)).await.unwrap(), ["acme", "rival"]);
+    let why = client.alerts().reading_whole.expect("no attestation of the epoch before counts");
+    assert!(why.contains("in epoch 2"), "{why}");
 }
 
 #[tokio::test]

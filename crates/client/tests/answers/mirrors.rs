@@ -150,6 +150,17 @@ pub fn client_with_shards(
     shards: Vec<Script>,
     options: Options,
 ) -> (Client, Arc<AtomicUsize>) {
+    let fetched = Arc::<AtomicUsize>::default();
+    (client_at(Script::Whole(log.clone(), fetched.clone()), mirrors, shards, options), fetched)
+}
+
+/// A client to which no validator serves whole batches.
+pub fn client_without_batches(mirrors: [Conduct; 3]) -> Client {
+    let options = Options { timeout: Duration::from_secs(600), ..Options::default() };
+    client_at(Script::NoReceipt(tonic::Code::Unavailable), mirrors, Vec::new(), options)
+}
+
+fn client_at(home: Script, mirrors: [Conduct; 3], shards: Vec<Script>, options: Options) -> Client {
     let listed = |(id, script): (u8, Script)| {
         let client = script.serve();
         let Attester { id, name, key } = attester(id);
@@ -167,10 +178,8 @@ pub fn client_with_shards(
     let shard = |Mirror { node, signing_key, .. }| Shard { node, signing_key };
     mirrors[0].shards = (7..).zip(shards).map(listed).map(shard).collect();
     let mirrors = Mirrors::new(mirrors, 2).unwrap();
-    let fetched = Arc::<AtomicUsize>::default();
-    let home = Script::Whole(log.clone(), fetched.clone());
     let mut addresses = vec![Script::NoReceipt(tonic::Code::Unavailable).serve(); 4];
     addresses[0] = home.serve();
     let options = Options { mirrors, mirror: Some("mirror-4".into()), ..options };
-    (Client::new(committee(2), addresses, options).unwrap(), fetched)
+    Client::new(committee(2), addresses, options).unwrap()
 }

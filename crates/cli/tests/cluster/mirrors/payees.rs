@@ -236,7 +236,7 @@ fn a_payee_outlasts_one_dead_mirror_and_checks_whole_batches_while_two_are_dead(
 
     (4..7).filter(|it| *it != 5).for_each(|mirror| cluster.kill(mirror));
     let (data, succeeds, said) = read(&cluster, &[]);
-    assert!(data.is_empty() && !succeeds && said.contains("remedy"), "{said}");
+    assert!(data.is_empty() && !succeeds && said.contains("no mirror serves"), "{said}");
 }
 
 #[test]
