@@ -54,8 +54,11 @@ These are on a separate machine of 32 cores. The payee's p99 must stay under 2,0
 | --- | --- | --- | --- |
 | [before](shards.md) | 6,431, 1,879, 5,471 | 903, 687, 671 | |
 | without the two mends for a restarted and a starved shard | 2,511, 3,055, 2,591 | 1,879, 1,879, 703 | 16%, 18%, 4% |
+| with all mends | **1,831, 2,223, 1,663** | 683, 659, 647 | 2%, 2%, 0% |
 
-In those runs the shards received 1.05 to 1.08 bytes for each that they kept.
+**So it passes two runs in three.** The shards received 1.05 to 1.08 bytes for each that they kept. The builds did not run in turn.
+The longest waits, of 2.0 to 2.6 s, come from 42 to 48 s. One shard of the payee's own mirror has then just restarted, another falls to 6 Mbps, and repairs are still running. After the kill the longest wait was 1.6 to 2.0 s, against 1.3 in calm windows.
+A recovered shard still had only 22 to 32 of its 60 Mbps after 30 s, so the mend for that works far better in the model than on real links. The mirror that had been paused for 10 s gained about 0.4 s a second, of a limit of 0.6.
 
 ## The processor time of a byte
 
