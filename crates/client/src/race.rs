@@ -18,6 +18,8 @@ use crate::validators::Validators;
 
 /// A follower says what it waits for once no source has served it for this long.
 const QUIET_WAIT: Duration = Duration::from_secs(10);
+/// More than this has come only for a request that is being served.
+const REFUSAL_BYTES: u64 = 1024;
 
 /// The verified answers of one request.
 pub(crate) type Answers<'a, T> = BoxStream<'a, Result<T, Error>>;
@@ -44,6 +46,8 @@ pub(crate) struct Race<'a, T> {
     follows: bool,
     /// When a follower says that, unless a source serves it before.
     warn_at: Duration,
+    /// When it last had an open request for which anything had come.
+    served_at: Duration,
 }
 
 /// The time of a read, which passes only while its caller waits. No source is blamed for a caller that pauses.
@@ -66,10 +70,20 @@ impl Drop for Stopwatch<'_> {
 
 impl<'a, T> Race<'a, T> {
     pub fn new(validators: &Validators, plan: &Plan) -> Self {
-        let (open, turn, causes, waited) = Default::default();
+        let (open, turn, causes, waited, served_at) = Default::default();
         let (validators, sources) = (validators.clone(), Sources::new(plan));
         let follows = plan.patience.is_none();
-        Self { validators, sources, open, turn, causes, waited, follows, warn_at: QUIET_WAIT }
+        Self {
+            validators,
+            sources,
+            open,
+            turn,
+            causes,
+            waited,
+            follows,
+            warn_at: QUIET_WAIT,
+            served_at,
+        }
     }
 
     /// The next answer of any source, or `None` at the end of the log. `ask` makes a request for what the caller
@@ -78,7 +92,8 @@ impl<'a, T> Race<'a, T> {
         &mut self,
         mut ask: impl FnMut(NodeId, Stub) -> Answers<'a, T>,
     ) -> Result<Option<(NodeId, T)>, Error> {
-        let Self { validators, sources, open, turn, causes, waited, follows, warn_at } = self;
+        let Self { validators, sources, open, turn, causes, waited, follows, warn_at, served_at } =
+            self;
         let (clock, ranking) = (Stopwatch { waited, resumed: Instant::now() }, &validators.ranking);
         loop {
             let until = match sources.poll(clock.now()) {
@@ -109,6 +124,9 @@ impl<'a, T> Race<'a, T> {
             let outcome = timeout(until.saturating_sub(clock.now()), outcome).await;
             let now = clock.now();
             open.iter().for_each(|it| sources.handle_bytes(now, it.source, it.arrived.bytes()));
+            if open.iter().any(|it| it.has_answered || it.arrived.bytes() > REFUSAL_BYTES) {
+                *served_at = now;
+            }
             if open.iter().any(|it| it.has_answered) {
                 *warn_at = now + QUIET_WAIT;
             } else if *follows && now >= *warn_at && open.is_empty() {
@@ -161,6 +179,12 @@ impl<'a, T> Race<'a, T> {
     /// `source` is known to have more than the one that is serving.
     pub fn note_quicker(&mut self, source: NodeId) {
         self.sources.handle_quicker(self.waited, source);
+    }
+
+    /// What has gone wrong, if no source has served it for this `time`. A follower would go on trying.
+    pub fn unserved_for(&self, time: Duration) -> Option<Error> {
+        (self.waited >= self.served_at + time)
+            .then(|| self.causes.clone().summary(&self.validators))
     }
 
     /// Whether no open request is older than that to `source`.

@@ -34,6 +34,8 @@ use crate::{Error, Page};
 const LONG_READ: Duration = Duration::from_secs(10);
 /// How often a read that waits looks whether its end is known, or its signers are ahead of it.
 const END_CHECK: Duration = Duration::from_millis(250);
+/// A follower gives a fallback up once no source has served it for this long.
+const UNSERVED: Duration = Duration::from_secs(5);
 /// Signers are back if they attest this soon. That is sooner than a read falls back again.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -252,7 +254,10 @@ impl Reader {
         if let Some(slot) = fallbacks(&self.validators, |it| it.take_probe(from)).flatten() {
             self.probe_signers(slot);
         }
-        let outcome = timeout(END_CHECK, self.receive()).await;
+        let outcome = timeout(END_CHECK, self.receive()).await.or_else(|elapsed| {
+            let race = self.race.as_ref().filter(|_| self.read.follow);
+            race.and_then(|it| it.unserved_for(UNSERVED)).map(Err).ok_or(elapsed)
+        });
         let waited = self.fallback.replace(Duration::ZERO).unwrap_or_default() + began.elapsed();
         match outcome {
             Ok(Ok(Some(page))) => {

@@ -275,7 +275,7 @@ async fn a_lying_payer_needs_as_many_mirrors_as_must_agree() {
 #[tokio::test]
 async fn with_two_mirrors_dead_a_read_names_them_and_takes_nothing_from_the_third() {
     let log = honest_log(2);
-    let client = client_without_batches([reporting(&truth(&log)), dead(), dead()]);
+    let client = client_without_batches([reporting(&truth(&log)), dead(), dead()], 600);
     let why = unattested(&client, false).await;
     let causes = "; mirror-5 is missing (it is down); mirror-6 is missing (it is down); \
                   whole batches cannot be read (";
@@ -308,7 +308,7 @@ async fn a_follower_says_whom_it_waits_for_and_goes_on_when_a_second_mirror_atte
     // The third passes the first mirror's attestations off as its own.
     let copy = reporting(&truth(&log));
     let parrot: Conduct = Box::new(move |_, request| copy(4, request));
-    let client = client_without_batches([reporting(&truth(&log)), returning, parrot]);
+    let client = client_without_batches([reporting(&truth(&log)), returning, parrot], 600);
     let mut reader =
         client.entries(Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() });
     let names_both =

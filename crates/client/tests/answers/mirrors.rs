@@ -154,9 +154,9 @@ pub fn client_with_shards(
     (client_at(Script::Whole(log.clone(), fetched.clone()), mirrors, shards, options), fetched)
 }
 
-/// A client to which no validator serves whole batches.
-pub fn client_without_batches(mirrors: [Conduct; 3]) -> Client {
-    let options = Options { timeout: Duration::from_secs(600), ..Options::default() };
+/// A client to which no validator serves whole batches, with a timeout of so many `seconds`.
+pub fn client_without_batches(mirrors: [Conduct; 3], seconds: u64) -> Client {
+    let options = Options { timeout: Duration::from_secs(seconds), ..Options::default() };
     client_at(Script::NoReceipt(tonic::Code::Unavailable), mirrors, Vec::new(), options)
 }
 

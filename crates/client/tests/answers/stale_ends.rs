@@ -1,11 +1,10 @@
 //! Reads that must neither end early nor wait in silence.
 
-use std::time::Duration;
-
 use tidelog_client::{Client, Error, Options, ProofStore, Select};
 
+use crate::attested::read;
 use crate::changing_cluster::ChangingCluster;
-use crate::mirrors::{batch, client_with_timeout, log_of, reporting, truth};
+use crate::mirrors::{batch, client, client_without_batches, log_of, reporting, truth};
 use crate::signed_log::TOPIC;
 
 #[tokio::test]
@@ -14,9 +13,10 @@ async fn a_read_by_topic_does_not_end_at_signers_that_lag_behind_a_proven_block(
         let batches = (0..payments).map(|it| batch(&format!("key-{it}"), TOPIC, "1"));
         log_of(batches.map(|it| (it.clone(), it)))
     };
-    let mirrors = [2, 1, 1].map(|payments| reporting(&truth(&log(payments))));
-    let options = Options { timeout: Duration::from_secs(10), ..Options::default() };
-    let (client, _) = client_with_timeout(&log(2), mirrors, options);
+    let mirrors = || [2, 1, 1].map(|payments| reporting(&truth(&log(payments))));
+    assert_eq!(read(&client(&log(2), mirrors(), Options::default()).0).await, ["1", "1"]);
+
+    let client = client_without_batches(mirrors(), 10);
     let mut reader = client.entries(Select { topic: Some(TOPIC.into()), ..Select::default() });
     let error = loop {
         if let Err(error) = reader.next().await.expect("it has ended without the second payment") {
