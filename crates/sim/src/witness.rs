@@ -140,7 +140,7 @@ impl Witness {
             );
         }
         let vote = match message {
-            Message::Dispersal(DispersalMessage::Vote(_, _, vote)) => vote,
+            Message::Dispersal(DispersalMessage::Vote(_, _, vote, _)) => vote,
             Message::Dispersal(DispersalMessage::Offer(offer)) => {
                 let header = &offer.signed.header;
                 self.is_new(who, Subject::Header(header.id()), header.digest());

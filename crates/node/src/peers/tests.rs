@@ -127,7 +127,7 @@ impl Sizes {
         let offer = Box::new(Offer { signed, chunk, as_of: block });
         Self {
             link_stamp: FRAMING + tidelog_net::pacing::Stamp::BYTES as f64,
-            vote: framed(DispersalMessage::Vote(header.id(), block, Vote([0; _])).into()),
+            vote: framed(DispersalMessage::vote(&header.tip(), block, Vote([0; _])).into()),
             stamp: framed(RecoveryMessage::Stamp(stamp).into()),
             certificate: framed(DispersalMessage::Certified(certified).into()),
             quorum_certificate: said(ViewMessage::LockCertificate(QuorumCertificate {

@@ -10,7 +10,7 @@ use tidelog_core::{
 
 use super::rounds::Rounds;
 use crate::context::Context;
-use crate::wire::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
+use crate::wire::{AvailabilityCertificate, DispersalMessage, HeaderMark, Offer, SignedHeader};
 
 pub(crate) struct Disperser {
     /// The own batches that are not ordered. The lane's quota bounds them.
@@ -21,6 +21,7 @@ pub(crate) struct Disperser {
 
 struct Dispersing {
     signed: SignedHeader,
+    mark: HeaderMark,
     bytes: Bytes,
     /// Dropped once there is a certificate, since it is three times the size of the batch.
     encoding: Option<Encoding>,
@@ -42,9 +43,9 @@ impl Disperser {
         encoding: Option<Encoding>,
     ) {
         let (id, rounds) = (signed.header.id(), Rounds::new(signed.header, &self.fences));
-        let earlier = self
-            .batches
-            .insert(id, Dispersing { signed, bytes, encoding, rounds, certificate: None });
+        let mark = HeaderMark::of(&signed.header.tip());
+        let batch = Dispersing { signed, mark, bytes, encoding, rounds, certificate: None };
+        let earlier = self.batches.insert(id, batch);
         assert!(earlier.is_none(), "an owner disperses one batch at each height (rule L1)");
         self.offer(cx, id, cx.me());
     }
@@ -89,6 +90,11 @@ impl Disperser {
             self.offer(cx, id, cx.me());
         }
         silent
+    }
+
+    /// Whether a vote with this `mark` is not about the batch that it disperses at `id`.
+    pub fn has_other_header(&self, id: BatchId, mark: HeaderMark) -> bool {
+        self.batches.get(&id).is_some_and(|batch| batch.mark != mark)
     }
 
     /// Takes a vote, and says whether that gives the batch a certificate to

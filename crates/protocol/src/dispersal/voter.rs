@@ -300,6 +300,6 @@ impl Voter {
         }
         let sign = || (as_of, cx.signer.vote(&Statement::Batch { tip: *tip, as_of }));
         let (_, vote) = *vote.get_or_insert_with(sign);
-        cx.send(tip.lane, DispersalMessage::Vote(id, as_of, vote));
+        cx.send(tip.lane, DispersalMessage::vote(tip, as_of, vote));
     }
 }

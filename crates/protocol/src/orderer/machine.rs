@@ -249,8 +249,10 @@ impl Orderer {
         match message {
             DispersalMessage::Offer(offer) => lanes.on_offer(cx, from, *offer, has_charter),
             DispersalMessage::WantVote(id, as_of) => lanes.on_want_vote(cx, from, id, as_of),
-            DispersalMessage::Vote(id, as_of, vote) => {
-                self.own_lane().on_vote(from, id, as_of, vote)
+            DispersalMessage::Vote(id, as_of, vote, mark) => {
+                if !owner.disperser.has_other_header(id, mark) {
+                    self.own_lane().on_vote(from, id, as_of, vote)
+                }
             }
             DispersalMessage::TooLate(id) => {
                 policy.on_too_late(&cx.env, &owner.disperser, from, id)

@@ -1,7 +1,9 @@
 //! What the owner of a lane and its voters send each other.
 
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Aggregate, BatchId, BlockNumber, Chunk, Header, Signature, Thresholds, Vote};
+use tidelog_core::{
+    Aggregate, BatchId, BlockNumber, Chunk, Header, Signature, Thresholds, Tip, Vote,
+};
 
 use super::fits::Fits;
 
@@ -12,8 +14,8 @@ pub enum DispersalMessage {
     Offer(Box<Offer>),
     /// From the owner: if you still have your chunk of that batch, vote again as of this block.
     WantVote(BatchId, BlockNumber),
-    /// To the owner: my chunk of that batch is durable, as of this block.
-    Vote(BatchId, BlockNumber, Vote),
+    /// To the owner: my chunk of that batch is durable, as of this block, and it has this header.
+    Vote(BatchId, BlockNumber, Vote, HeaderMark),
     /// To the owner: I will not vote, because you have signed this other header.
     Conflict(SignedHeader),
     /// A batch has its q votes.
@@ -23,6 +25,11 @@ pub enum DispersalMessage {
 }
 
 impl DispersalMessage {
+    /// A `vote` on the batch at `tip`.
+    pub fn vote(tip: &Tip, as_of: BlockNumber, vote: Vote) -> Self {
+        Self::Vote(tip.id(), as_of, vote, HeaderMark::of(tip))
+    }
+
     /// The header that it offers or certifies. Nothing has checked that.
     pub(crate) fn header(&self) -> Option<&Header> {
         match self {
@@ -30,6 +37,17 @@ impl DispersalMessage {
             Self::Certified(certificate) => Some(&certificate.header),
             Self::WantVote(..) | Self::Vote(..) | Self::Conflict(_) | Self::TooLate(_) => None,
         }
+    }
+}
+
+/// The start of a header's digest. It proves nothing, and only spares an honest voter the blame when
+/// an owner has forgotten the header, and signed another for its height (rule L3).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HeaderMark([u8; 4]);
+
+impl HeaderMark {
+    pub(crate) fn of(tip: &Tip) -> Self {
+        Self(std::array::from_fn(|index| tip.digest.0[index]))
     }
 }
 

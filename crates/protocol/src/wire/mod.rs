@@ -22,7 +22,7 @@ pub use agreement::{
     ViewChangeCertificate, ViewMessage,
 };
 pub use cut::{CompactCut, Cut, Leaders};
-pub use dispersal::{AvailabilityCertificate, DispersalMessage, Offer, SignedHeader};
+pub use dispersal::{AvailabilityCertificate, DispersalMessage, HeaderMark, Offer, SignedHeader};
 pub(crate) use fits::Fits;
 pub use handover::HandoverMessage;
 pub use ledger::{Decision, LedgerMessage};

@@ -80,8 +80,8 @@ fn serve(solo: &mut Solo, count: usize, mut meanwhile: impl FnMut(&mut Solo)) ->
             let (tip, as_of) = (header.tip(), BlockNumber(0));
             solo.send(
                 id,
-                DispersalMessage::Vote(
-                    header.id(),
+                DispersalMessage::vote(
+                    &tip,
                     as_of,
                     signer(id).vote(&Statement::Batch { tip, as_of }),
                 ),

@@ -13,7 +13,7 @@ fn payment() -> Offer {
 
 fn vote_on(header: &Header, block: u64) -> DispersalMessage {
     let (tip, as_of) = (header.tip(), BlockNumber(block));
-    DispersalMessage::Vote(header.id(), as_of, signer(0).vote(&Statement::Batch { tip, as_of }))
+    DispersalMessage::vote(&tip, as_of, signer(0).vote(&Statement::Batch { tip, as_of }))
 }
 
 fn conflict(answers: &Answers) -> Option<Header> {

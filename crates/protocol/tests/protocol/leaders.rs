@@ -246,7 +246,7 @@ fn a_certificate_with_an_own_vote_is_neither_announced_nor_forwarded_before_that
     let tip = solo.submit(1, &[b"pay alice 10"]).offered()[0].tip();
     for from in [2, 3] {
         let vote = signer(from).vote(&Statement::Batch { tip, as_of });
-        solo.send(from, DispersalMessage::Vote(tip.id(), as_of, vote));
+        solo.send(from, DispersalMessage::vote(&tip, as_of, vote));
     }
     assert!(!any!(solo.wait(TIMEOUT / 2).dispersal(), DispersalMessage::Certified(_)));
     solo.witness_hangs = false;

@@ -20,8 +20,22 @@ fn owner() -> (Solo, Header) {
 fn vote(solo: &mut Solo, from: u16, on: &Header, block: u64) -> Option<AvailabilityCertificate> {
     let as_of = BlockNumber(block);
     let vote = signer(from).vote(&Statement::Batch { tip: on.tip(), as_of });
-    let answers = solo.tell(from, DispersalMessage::Vote(on.id(), as_of, vote));
+    let answers = solo.tell(from, DispersalMessage::vote(&on.tip(), as_of, vote));
     find!(answers.dispersal(), DispersalMessage::Certified(it) => it.clone())
+}
+
+#[test]
+fn a_vote_on_a_forgotten_header_is_dropped_without_blame_and_a_false_one_is_not() {
+    let (mut solo, header) = owner();
+    let forgotten = Header { nonce: Digest([7; 32]), ..header };
+    assert_eq!([1, 2].map(|from| vote(&mut solo, from, &forgotten, 0)), [None, None]);
+
+    let as_of = BlockNumber(0);
+    let misnamed = signer(3).vote(&Statement::Batch { tip: forgotten.tip(), as_of });
+    solo.tell(3, DispersalMessage::vote(&header.tip(), as_of, misnamed));
+    vote(&mut solo, 1, &header, 0);
+    assert_eq!(vote(&mut solo, 2, &header, 0).map(|it| it.header), Some(header));
+    assert_eq!(solo.summary().ignored, [ValidatorId(3)]);
 }
 
 #[test]
@@ -229,7 +243,7 @@ fn only_a_batch_with_bytes_is_reported_as_certified_and_an_ordered_one_is_offere
     let reports = [opening(0, 1), header].map(|on| {
         vote(&mut solo, 1, &on, 0);
         let vote = signer(2).vote(&Statement::Batch { tip: on.tip(), as_of: BlockNumber(0) });
-        let answers = solo.tell(2, DispersalMessage::Vote(on.id(), BlockNumber(0), vote));
+        let answers = solo.tell(2, DispersalMessage::vote(&on.tip(), BlockNumber(0), vote));
         any!(answers.0.events, Event::Certified { .. })
     });
     assert_eq!(reports, [false, true]);
@@ -286,7 +300,7 @@ fn a_lowered_quota_ends_the_generation_only_if_the_lane_is_beyond_it() {
                 for id in [1, 2] {
                     let (tip, as_of) = (header.tip(), BlockNumber(0));
                     let vote = signer(id).vote(&Statement::Batch { tip, as_of });
-                    solo.send(id, DispersalMessage::Vote(header.id(), as_of, vote));
+                    solo.send(id, DispersalMessage::vote(&header.tip(), as_of, vote));
                 }
                 offered.extend(solo.wait(Duration::ZERO).offered());
             }

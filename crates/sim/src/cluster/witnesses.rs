@@ -47,15 +47,26 @@ impl Cluster {
         self
     }
 
-    /// Lets `time` pass, kills the `validators`, and puts their disks back to what they are now.
-    /// Their witnesses have no later stamp by then, so nothing can notice that (rule K7). It
-    /// counts as a crash, which excuses nothing and may strike any number at once.
+    /// Lets `time` pass, kills the `validators`, and puts each disk back by that, or else by just
+    /// under one write of its witness. So no witness has a later stamp, and nothing can notice
+    /// (rule K7). It counts as a crash, which excuses nothing and may strike any number at once.
     pub fn put_back_to_witness(&mut self, validators: &[u16], time: Duration) -> &mut Self {
-        let disks = Vec::from_iter(validators.iter().map(|id| self.disk(*id).snapshot()));
-        self.run_for(time);
-        for (&id, disk) in validators.iter().zip(disks) {
+        let end = self.now() + time;
+        let mut moments = Vec::from_iter(
+            validators
+                .iter()
+                .map(|&id| (end - time.min(self.host(id).witness_time * 99 / 100), id)),
+        );
+        moments.sort();
+        let disks = Vec::from_iter(moments.into_iter().map(|(at, id)| {
+            if at > self.now() {
+                self.run_for(at - self.now());
+            }
+            (id, self.disk(id).snapshot())
+        }));
+        self.run_for(end - self.now());
+        for (id, disk) in disks {
             let host = self.kill(id).host_mut(id);
-            assert!(time < host.witness_time, "the witness of {id} may have a later stamp");
             disk.power_cut();
             host.disk = Arc::new(disk);
         }

@@ -196,7 +196,7 @@ impl Strategy for Equivocate {
             Message::Dispersal(DispersalMessage::Offer(offer)) => {
                 let (tip, as_of) = (offer.signed.header.tip(), offer.as_of);
                 let vote = signer.vote(&Statement::Batch { tip, as_of });
-                cx.send([from], DispersalMessage::Vote(tip.id(), as_of, vote));
+                cx.send([from], DispersalMessage::vote(&tip, as_of, vote));
             }
             &Message::Agreement(AgreementMessage { instance, view, ref body }) => match body {
                 ViewMessage::Propose(proposal) => {

@@ -116,7 +116,7 @@ impl Pool {
     /// Notes a message that `liar` has from an honest validator, or from its own orderer.
     pub fn note(&mut self, liar: ValidatorId, from: ValidatorId, message: &Message) {
         match message {
-            Message::Dispersal(DispersalMessage::Vote(id, of, vote)) => self.note_vote(from, *vote, |asked| {
+            Message::Dispersal(DispersalMessage::Vote(id, of, vote, _)) => self.note_vote(from, *vote, |asked| {
                 matches!(asked, Statement::Batch { tip, as_of } if (tip.lane, tip.id(), as_of) == (liar, *id, of))
             }),
             Message::Dispersal(DispersalMessage::Certified(it)) => keep(&mut self.certificates, it.clone()),

@@ -85,7 +85,7 @@ impl Strategy for Recertify {
                 DispersalMessage::Certified(it) if it.header.lane == *from => {
                     self.send(cx, it.clone());
                 }
-                DispersalMessage::Vote(id, _, vote) if *id == self.offer.header.id() => {
+                DispersalMessage::Vote(id, _, vote, _) if *id == self.offer.header.id() => {
                     self.votes.insert(*from, *vote);
                 }
                 _ => {}

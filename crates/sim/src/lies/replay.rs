@@ -135,7 +135,7 @@ impl Replay {
             Some(overheard.copied().unwrap_or_else(|| signer.vote(&collection.statement)))
         };
         match message {
-            Message::Dispersal(DispersalMessage::Vote(_, _, vote)) => *vote = other_vote()?,
+            Message::Dispersal(DispersalMessage::Vote(_, _, vote, _)) => *vote = other_vote()?,
             Message::Dispersal(DispersalMessage::Offer(offer)) => {
                 offer.signed.signature = *forger.pick(&pool.order_acks)?
             }

@@ -196,7 +196,7 @@ impl Truth {
             Message::Ledger(LedgerMessage::Newest(number, _) | LedgerMessage::Ack(number, _)) => {
                 assert!(*number <= self.newest.0, "validator {who} acks undecided block {number}");
             }
-            Message::Dispersal(DispersalMessage::Vote(_, _, vote)) => {
+            Message::Dispersal(DispersalMessage::Vote(_, _, vote, _)) => {
                 if let Statement::Batch { tip, .. } = sender.statement(vote)
                     && let Some(flaw) =
                         self.untimely_lane_vote((who, sender.signed_at(vote)), &tip, clocks)

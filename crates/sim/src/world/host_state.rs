@@ -40,8 +40,6 @@ pub(crate) struct Host {
     pub harmed: bool,
     /// It has an old disk, and has not shown yet whether it will notice.
     pub rolled_back: bool,
-    /// It has gone on from an old disk that no witness could expose, and so counts as a liar.
-    pub has_missed_a_roll_back: bool,
     /// It has been given an empty disk, and has not said yet that it is restored.
     pub restoring: bool,
     /// It has been started, though perhaps its disk has not let a process come up yet.
@@ -107,7 +105,6 @@ impl Host {
             holding: Holding::default(),
             harmed: false,
             rolled_back: false,
-            has_missed_a_roll_back: false,
             restoring: false,
             switched_on: false,
             orderers: 0,

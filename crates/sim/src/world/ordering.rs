@@ -167,7 +167,6 @@ impl World {
             Some(_) => {
                 tracing::info!("its roll-back has gone unnoticed");
                 (host.witness, host.rolled_back) = Default::default();
-                host.has_missed_a_roll_back = true;
             }
         }
     }
@@ -339,10 +338,9 @@ impl World {
         }
     }
 
-    /// An honest validator is never taken for a liar, unless it has lost its memory. An owner that
-    /// has lost its own unawares takes the votes on a forgotten header for false ones.
+    /// An honest validator is never taken for a liar, unless it has lost its memory.
     pub fn check_trust(&self) {
-        for host in self.honest().filter(|it| !it.has_missed_a_roll_back) {
+        for host in self.honest() {
             for peer in host.summary().map(|summary| summary.ignored).unwrap_or_default() {
                 let Host { misbehaviour, harmed, .. } = &self.hosts[peer.index()];
                 assert!(misbehaviour.is_some() || *harmed, "validator {} ignores {peer}", host.id);

@@ -140,7 +140,7 @@ fn votes_that_must_be_signed_again_are_charged_to_the_owner() {
         cluster.send(3, 0, DispersalMessage::Offer(Box::new(offer))).run_for(SECOND / 10_000);
     }
     let as_of = |it: &Packet| match it.lane()? {
-        DispersalMessage::Vote(_, as_of, _) => Some(*as_of),
+        DispersalMessage::Vote(_, as_of, ..) => Some(*as_of),
         _ => None,
     };
     let votes: Vec<_> = cluster.run_for(MOMENT).overhear().iter().filter_map(as_of).collect();

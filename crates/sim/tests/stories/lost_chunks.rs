@@ -41,7 +41,7 @@ fn hide_certificate(before: impl FnOnce(&mut Cluster)) -> (Cluster, Availability
     let own = cluster.signer(LIAR).vote(&Statement::Batch { tip: header.tip(), as_of });
     let mut votes = vec![(ValidatorId(LIAR), own)];
     votes.extend(cluster.run_for(SECOND).overhear().iter().filter_map(|it| match it.lane()? {
-        DispersalMessage::Vote(_, _, vote) => Some((it.from, *vote)),
+        DispersalMessage::Vote(_, _, vote, _) => Some((it.from, *vote)),
         _ => None,
     }));
     let votes = cluster.verifier().aggregate(&votes).unwrap();

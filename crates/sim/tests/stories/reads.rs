@@ -106,7 +106,7 @@ fn true_order_acks_on_a_miscoded_batch_are_no_receipt() {
         cluster.send(3, voter, DispersalMessage::Offer(Box::new(offer)));
     }
     let vote = |packet: &tidelog_sim::Packet| match packet.lane()? {
-        DispersalMessage::Vote(_, _, vote) => Some((packet.from, *vote)),
+        DispersalMessage::Vote(_, _, vote, _) => Some((packet.from, *vote)),
         _ => None,
     };
     let votes: Vec<_> = cluster.run_for(MOMENT).overhear().iter().filter_map(vote).collect();

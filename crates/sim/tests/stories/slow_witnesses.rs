@@ -116,6 +116,34 @@ fn a_saved_payment_keeps_its_position_when_every_disk_loses_its_block() {
     assert!(lost_everywhere > 0, "the block of a saved payment was always on some disk");
 }
 
+/// The others make a quorum, so whole payments are saved while one witness takes a single write.
+#[test]
+fn payments_stay_saved_when_their_leader_or_carrier_forgets_ever_having_had_them() {
+    let (slow_write, mut saved) = (900 * MILLISECOND, 0);
+    for slow in [LEADER, CARRIER] {
+        for struck in [&[slow][..], &ALL] {
+            for millis in (20..900).step_by(55) {
+                let shape = Shape { seed: millis, witness_time: 10 * MILLISECOND, ..Shape::of(4) };
+                let (mut cluster, gateway) = paying(shape, MILLISECOND);
+                cluster.run_for(2 * SECOND).slow_witness(slow, slow_write);
+                (0..3).for_each(|key| _ = cluster.pay(gateway, key));
+                cluster.put_back_to_witness(struck, millis as u32 * MILLISECOND);
+                let answers = [0, 1, 2].map(|key| cluster.answer(gateway, key));
+
+                cluster.stop_gateway(gateway).slow_witness(slow, 10 * MILLISECOND);
+                struck.iter().for_each(|id| _ = cluster.start(*id));
+                let other = cluster.start_gateway(0, CARRIER);
+                finish(&mut cluster, other, 0..5);
+                for (key, answer) in (0..).zip(answers).filter(|it| it.1.is_some()) {
+                    assert_eq!(cluster.answer(other, key), answer);
+                    saved += 1;
+                }
+            }
+        }
+    }
+    assert!(saved > 50, "only {saved} payments were saved before the disks went back");
+}
+
 #[test]
 fn payments_go_on_when_the_witness_of_their_leader_or_carrier_hangs() {
     for id in [LEADER, CARRIER] {

@@ -68,7 +68,7 @@ struct Owner {
 impl Ordering for Owner {
     fn handle(&mut self, now: Duration, input: Input) {
         if let Input::Message { from, message: Message::Dispersal(message) } = &input
-            && let DispersalMessage::Vote(id, _, vote) = message
+            && let DispersalMessage::Vote(id, _, vote, _) = message
             && *id == self.signed.header.id()
         {
             self.votes.insert(*from, *vote);

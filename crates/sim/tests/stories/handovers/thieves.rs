@@ -30,7 +30,9 @@ fn certify(cluster: &mut Cluster, header: Header) -> bool {
     let votes =
         Vec::from_iter(cluster.run_for(MOMENT).overhear().iter().filter_map(
             |it| match it.lane()? {
-                DispersalMessage::Vote(id, _, vote) if *id == header.id() => Some((it.from, *vote)),
+                DispersalMessage::Vote(id, _, vote, _) if *id == header.id() => {
+                    Some((it.from, *vote))
+                }
                 _ => None,
             },
         ));
@@ -110,7 +112,7 @@ fn a_new_key_restores_the_shares_that_a_thief_voted_for_and_never_stored() {
             cluster.overhear().iter().filter_map(|it| it.offer().cloned())
         {
             let vote = thief.vote(&Statement::Batch { tip: signed.header.tip(), as_of });
-            cluster.send(VICTIM, 0, DispersalMessage::Vote(signed.header.id(), as_of, vote));
+            cluster.send(VICTIM, 0, DispersalMessage::vote(&signed.header.tip(), as_of, vote));
         }
         cluster.is_saved(request)
     });
