@@ -116,6 +116,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [roll-back-recovery](roll-back-recovery.md) | Peers keep a counter that shows an old disk, and a horizon bounds the votes that it has forgotten. |
 | [the-witness](the-witness.md) | A note off the disk exposes a snapshot, and a journal that names its own file exposes a copy. |
 | [two-writes-of-the-witness](two-writes-of-the-witness.md) | Only votes wait for the witness, and a note in a bucket outlasts lost answers, hanging puts and limits. |
+| [attacking-what-runs-ahead](attacking-what-runs-ahead.md) | Rule K7 bears power cuts and disks that go back to the witness. A resumed process took its original's stamp for its own, and blamed honest voters. |
 | [one-witness-at-a-time](one-witness-at-a-time.md) | Each witness retires the one before it and links to the next, and an empty one waits for an operator. |
 | [budgets-for-blocks-and-indexes](budgets-for-blocks-and-indexes.md) | Old blocks and pieces of the indexes move to the archive, and no vote waits for them. A start is the same at ten times the packs. |
 | [an-archive-proves-itself](an-archive-proves-itself.md) | A mirror's bucket has the acks and attestations of every block, and a small port serves a copy of it by the names of its packs. |

@@ -48,6 +48,7 @@ pub struct Witness {
     /// Its lineage, as that was last read or written.
     lineage: Option<Bytes>,
     patience: Duration,
+    was_refused: bool,
 }
 
 /// What a witness knows of the validator's other witnesses. A place without one is no witness yet.
@@ -129,6 +130,7 @@ impl Witness {
             key,
             lineage: None,
             patience: PATIENCE,
+            was_refused: false,
         }
     }
 
@@ -141,6 +143,12 @@ impl Witness {
     pub fn trouble(&self) -> Option<NoteTrouble> {
         let Place::Archive(archive, _) = &self.place else { return None };
         archive.note_trouble()
+    }
+
+    /// Whether its last write is known never to take effect. Only a bucket's nonces show that, since
+    /// a file server may refuse a rename for that rename's own effect.
+    pub fn was_refused(&self) -> bool {
+        self.was_refused
     }
 
     /// Where it is.
@@ -186,6 +194,7 @@ impl Witness {
                 let note_with = |nonce: u64| self.encode(&(stamp, nonce)).into();
                 let note =
                     archive.replace_note(&self.name, old.as_ref(), &note_with, self.patience);
+                self.was_refused = matches!(note, Ok(None));
                 let note = note?.ok_or_else(changed)?;
                 self.place = Place::Archive(archive.clone(), Some(note));
                 Ok(())

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use rustix::process::Signal;
+use tidelog_node::Config;
+use tidelog_protocol::wire::WitnessStamp;
+use tidelog_store::{MemoryDisk, Witness};
 
 use super::{
     ALL, Restore, assert_goes_on_without_a_recovery, awaits_its_operator, back_up, configure, cp,
@@ -203,6 +206,61 @@ fn a_process_that_is_resumed_from_an_earlier_moment_promises_nothing_more() {
         ]);
         cluster.status(0)["disk_was_old"] == true
     });
+}
+
+/// Pauses validator 3, which stands for a snapshot, and writes the one note that its original has
+/// made since. Once resumed, it gives that counter to other votes, and has it on its disk first.
+fn snapshot_with_one_later_note(endpoint: &str) -> Cluster {
+    let mut cluster = Cluster::created(4);
+    give_bucket(&cluster, endpoint);
+    configure(&cluster, 3, "same_disk = false");
+    cluster.start_all();
+    cluster.submit(3, "before");
+
+    cluster.signal(3, Signal::STOP);
+    let node = Config::load(&cluster.path(&config(3))).unwrap();
+    let (settings, bucket) =
+        (node.store_settings(), node.archive(Arc::new(MemoryDisk::new(0))).unwrap());
+    let mut original = Witness::in_archive(bucket, settings.owner(), settings.archive_key.unwrap());
+    until("the original has voted once more", || {
+        let last = original.read::<WitnessStamp>().unwrap()[0];
+        original.write(&WitnessStamp { counter: last.counter + 1, ..last }).is_ok()
+    });
+    cluster
+}
+
+#[test]
+fn a_resumed_process_does_not_take_the_stamp_of_its_original_for_its_own() {
+    let objects = Objects::default();
+    let cluster = snapshot_with_one_later_note(&serve(move |request| objects.serve(request)));
+    cluster.signal(3, Signal::CONT);
+    cluster.submit(0, "after");
+    until_exposed(&cluster, 3);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_resumed_process_is_exposed_though_it_is_restarted_before_its_witness_answers() {
+    let [drops_puts, has_dropped] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (objects, is_due, is_done) = (Objects::default(), drops_puts.clone(), has_dropped.clone());
+    let mut cluster = snapshot_with_one_later_note(&serve(move |request| match request.line() {
+        ("put", target) if target.contains("/witness-") && is_due.load(SeqCst) => {
+            is_done.store(true, SeqCst);
+            until("the process is gone", || !is_due.load(SeqCst));
+        }
+        _ => objects.serve(request),
+    }));
+    drops_puts.store(true, SeqCst);
+    cluster.signal(3, Signal::CONT);
+    until("it has a new stamp on its disk", || {
+        cluster.submit(0, "after");
+        has_dropped.load(SeqCst)
+    });
+    cluster.kill(3);
+    drops_puts.store(false, SeqCst);
+    cluster.start(3);
+    cluster.until_voting(3);
+    assert!(cluster.status(3)["disk_was_old"] == true, "known issue");
 }
 
 #[test]
