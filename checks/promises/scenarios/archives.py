@@ -118,7 +118,16 @@ def witness(world):
 
     # A witness that is lost or old vouches for nothing, so all four wait for their operators.
     backup = world.root / "old-witness"
-    copy(folder, backup)
+
+    def is_backed_up():
+        """Each write renames a note, which `cp` may have listed just before."""
+        try:
+            copy(folder, backup)
+        except subprocess.CalledProcessError:
+            return False
+        return True
+
+    assert until(is_backed_up, 30) is not None, "the witness could not be copied"
     for harm in [] if world.calm else [partial(copy, backup), empty]:
         time.sleep(3)
         world.fault("kill all, and harm their witness")
