@@ -22,4 +22,17 @@ A vote now comes with four bytes of its header's digest, and the check spares no
 
 ## What held
 
-RESULTS
+| attack | outcome |
+| --- | --- |
+| On paper: power cuts between a send and its sync, disks that go back to the last stamp, two cuts in view 0, own votes, acks on a block that no disk keeps, handovers, and failures of the `commit` and `cover` threads | no fault |
+| The seeds give all validators the same witness, so no leader or carrier ever forgot a whole payment. We played 315 histories of nine families with one witness of 900 ms and others of 3 to 150 ms. Crashes put each disk back by almost one write of its own witness. | No promise broke. Five histories of leases gave up, as below. |
+| A leader or a carrier forgets whole payments that the others have saved | holds, and is now a story |
+| Four processes with buckets of 50 ms under load. Twelve times, one or all were copied, ran on for up to 1.2 s while their puts hung, were killed, and got the copy back. | All 86,400 payments kept their positions, over 10,000 of them answered between a copy and its kill. Nobody recovered, accused or ignored anybody. |
+| `witness`, `power-storm`, `power-handovers` and `power-hung-syncs` of `checks/promises` | held |
+
+## What is slow
+
+When liars or absent validators made a witness of 900 ms part of every quorum, a block took 2 to 10 s, and those five histories did not reach the end of their lease in time.
+The view timeout allows for the validator's own witness, and for at most 250 ms of that, so such views time out. The log goes on.
+
+Two validators that are given the same `witness.bucket` share the object on which a start tries the bucket's conditions. By the code, a start can then fail that trial and repeat it. The manual forbids it, and nothing checks that.
