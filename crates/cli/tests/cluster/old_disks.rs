@@ -478,10 +478,14 @@ fn a_validator_stays_halted_until_its_witness_has_taken_a_write() {
     *puts.lock().unwrap() = Some(put);
     cluster.submit(0, "makes a new stamp");
     let next = || waiting.recv_timeout(Duration::from_secs(120)).unwrap();
-    next().send(false).unwrap();
+    // A put that has waited for a second is given up and repeated, so its refusal may reach nobody.
+    let mut hanging = next();
+    while cluster.status(3)["halts"] == 0 {
+        hanging.send(false).unwrap();
+        hanging = next();
+    }
 
     // It has read its witness again, and has begun anew. Its first vote waits for this put.
-    let hanging = next();
     assert_eq!(cluster.status(3)["state"], "halted");
     assert_eq!(cluster.get(3, "/readyz").0, 503);
     drop((waiting, hanging));
