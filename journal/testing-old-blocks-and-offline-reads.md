@@ -5,11 +5,11 @@ An independent test of [the budgets](budgets-for-blocks-and-indexes.md) and of [
 ## What broke
 
 **No validator signed a checkpoint over archived rows.** Retrieval may not wait for the archive, so it took an old root for unknown. Unlike an old block, that root was never fetched for a later try.
-In a cluster without mirrors, a read by topic from an old slot then failed after 15 s, at every try. It needed no fault, only a restart and an earlier read that had brought the old block into memory. Without that block, the prover happened to ask for a recent checkpoint instead.
+In a cluster without mirrors, a read by topic from an old slot then failed after 15 s, at every try. It needed no fault, only a restart and an earlier read that had brought the old block into memory. Without that block, the code happens to ask for a recent checkpoint instead.
 By the code, each such collection also stayed open for good, and 16 of them would have displaced those for new compact receipts.
 
 Maintenance now fetches an old root for the next request. That request comes 1 s later among 4 validators, and 16 s later among 128, so the prover of an old slot also asks for a checkpoint over all that it has retrieved.
-Only that second change would not have been enough, since a peer's budget may be smaller than the prover's.
+Only that second change would not have been enough, since a peer's budget may be smaller than the prover's. On the same folders, the read then took 0.7 s.
 
 **An offline read passed a part of the log off as all of it.** The log had 2,709 payments, and each of these reads ended with status 0 and no word on standard error:
 
@@ -25,7 +25,7 @@ To fail at every hole would have been simpler, but then nearly every copy of a r
 
 ## What held
 
-Three clusters of four validators ran with `blocks_mb = 1` and `whole_log_mb = 18`, one of them with three mirrors and a handover. They grew to between 20,000 and 35,000 slots, so pieces of all three indexes left the disks. Under load, each went through:
+Three clusters of four validators ran with `blocks_mb = 1` and `whole_log_mb = 18`, one of them with three mirrors and a handover. They grew to between 20,000 and 40,000 slots, so pieces of all three indexes left the disks. Under load, each went through:
 
 - about 30 kills within 30 ms of the put of a pack of blocks or a piece of an index
 - wiped disks with their buckets kept, and one with its bucket emptied too
@@ -38,8 +38,10 @@ Each mirror's bucket then gave the whole log offline, also that of the mirror th
 
 Statements over random periods were made from the copy of a mirror with two shards, across three handovers. Some blocks there had been acked in one epoch and attested in the next, and were completed later. Each statement either failed, or had exactly the payments of its period.
 
+A cluster of c7995528 with 4,395 blocks was cut over, and started with `blocks_mb = 1`. One validator was killed four times meanwhile, and another was then wiped. That one gave the 11,785 old entries as c7995528 had, and `fsck` passed at all four. This log was too short for a piece of an index to leave.
+
 ## What was not shown
 
-- A gateway on an empty folder read about half of 7,000 batches in a minute, and was not watched to the end. It answered the keys that it had reached rightly, and the others with 503.
+- A gateway on an empty folder got through a third to a half of the log in a minute, and was not watched to the end. It answered the keys that it had reached rightly, and the others with 503.
 - A validator that restarts while its bucket hangs does not vote, since that bucket was also its witness. So this says nothing about a start's need of old blocks.
 - Power cuts and a liar's miscoded batch are left to the store's own tests. No offline mirror was made to lie, but for the packs that it was given.
