@@ -64,6 +64,12 @@ The last two rows are one run each of an unoptimised build on a saturated machin
 - **A hedge should prefer a lane with recent certificates,** since one went to a second collapsed link and cost 0.7 s more. But a liar can claim those, and then drew the hedges.
 - **A trial with a duplicate** was not built. Each would be a repeat in the log, and a stated speed keeps thin lanes from being tried at all.
 
+## On one machine
+
+These are one run each, with only the first five changes, on a host that took 2 to 14% of the processors. `good-day-32` passed with 471 / 623 ms, and each firm kept to one lane.
+`drop-32` missed with a p99 of 2,031 ms in the drop, `large-firm-20` with 3,567, and `one-account-24` with 1,623 and 1,727.
+The three other scenarios of `scenarios/tails` ran at once on those robbed processors, and **all missed by far,** with p99s of 3 to 11 s. Only the bell was run again by itself.
+
 ## On 128 machines
 
 This is one run each with 15% of the processors stolen, with only the first five changes, and with other changes to agreement. `firms-128` had 839 / 1,335 ms, and the drop a p99 of 2,303 and a longest wait of 5.3 s, over 50 to 68 lanes.
@@ -73,6 +79,9 @@ This is one run each with 15% of the processors stolen, with only the first five
 
 With saves of 0.5 s and a home that hangs, the model of `crates/chain/tests` has a standby write after 0.6 s. If it then dies, the former writer is back after 1.8 s. Each payment takes one save more.
 That wait is two saves and a takeover, so it passes 2 s where saves take over about 0.55 s.
+
+Four real validators on loopback gave these times in 20 runs, with the payment included, while 200 threads competed for 32 cores. The standby had paid after 0.2 to 1.9 s.
+The former writer had paid again after 1.3 to 3.5 s, and **after over 2 s in 9 of the runs.** A quiet machine was not tried.
 
 ## Not done
 
