@@ -61,7 +61,8 @@ So one slow start on a path of 328 ms left eight voters without one lane's chunk
 
 ## Spare voters among the thin
 
-In a traced run of `drop-128`, certificates took 500 to 750 ms from the second to the sixth second of the drop. We had blamed the thin voters, but the first of them voted after 90 to 190 ms. Only three or four were asked, so each certificate waited for nearly all 85 fast validators, of which some had lost 60% of their processors. An owner now gives a chunk to up to n / 12 thin peers beyond a quorum. That takes a quarter of a link of 10 Mbps. It was not measured by itself.
+In a traced run of `drop-128`, certificates took 500 to 750 ms from the second to the sixth second of the drop. We had blamed the thin voters, but the first of them voted after 90 to 190 ms. Only three or four were asked, so each certificate waited for nearly all 85 fast validators, of which some had lost 60% of their processors. An owner now gives a chunk to up to n / 20 thin peers beyond a quorum. That takes a fifth of a link of 10 Mbps. Its gain was not measured by itself.
+We began with n / 12. Among 16 validators that is one more of six thin peers, and the fast homes' p99 in `third-slow-shallow-16` was 2.3 s with it and 1.8 s without, in one shortened run each.
 
 ## A liar that kept one instance in four
 

@@ -195,7 +195,7 @@ pub mod peer_selection {
     /// batches, as far as possible.
     pub const CHUNKS_SHARE: f64 = 1.0 / 3.0;
     /// A quorum that is short of peers with room gets a spare voter from the thin ones for every so many validators.
-    pub const THIN_SPARES: usize = 12;
+    pub const THIN_SPARES: usize = 20;
     /// As a spare, a peer may be given this many times its share.
     pub const SPARE_ROOM: f64 = 1.5;
     /// The log's rate and a peer's slowness are remembered for about this long.
