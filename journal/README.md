@@ -101,7 +101,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [page-receipts](page-receipts.md) | A few pages and the fingerprints of the rest replace the batch, so a crowd on thin links is saved at the speed of ordering. |
 | [cheaper-fingerprints](cheaper-fingerprints.md) | Small tables helped a voter only once they were built without large ones, and eight pages at once gave an owner nothing. A voter's time is elsewhere. |
 | [failover](failover.md) | A gateway stays at home within a window, moves only what it has not sent, and repeats only what is lost. |
-| [deleting-old-mechanisms](deleting-old-mechanisms.md) | The plain router keeps its probes and loses four loops, and blocks bound the legacy slots. Pins and checkpoints stay. |
+| [deleting-old-mechanisms](deleting-old-mechanisms.md) | Blocks bound the legacy slots. A simpler plain router collapsed on thin links, and was taken back. Pins and checkpoints stay. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 
 ## Disks and networks

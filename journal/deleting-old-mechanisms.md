@@ -1,6 +1,6 @@
 # Deleting old mechanisms
 
-**The router of plain submissions lost four of its loops, and validators no longer negotiate the legacy slots. That took out about 1,000 lines, where the aim was 8,300.**
+**Validators no longer negotiate the legacy slots. That took out about 600 lines, where the aim was 8,300. A simpler router of plain submissions made a cluster with thin links collapse, and was taken back.**
 The last commit with both is 19e50f52. Pins, checkpoints and the import of outboxes stay, because each serves something that is still documented.
 
 ## The problem
@@ -16,6 +16,9 @@ and a search for public items without a caller found six small functions. So onl
 | Negotiating the legacy slots: three numbers in every message of retrieval, and a message with the acks of a release | 610 | In a cluster from before 0.3.0, a validator that only votes downloads the log up to its first signed payment or charter, once. |
 
 ### The router
+
+**The simpler router is commit 4330ee1c, and it was taken back.** Its unit tests passed, but in `scenarios/real/third-slow-shallow-16.toml` it saved 37,000 of 60,000 transactions a second, with a p99 of 25 to 29 s. What a fast home had no room for went to the thin validators. That filled the links whose votes every batch needs, so the fast homes had still less room.
+We first blamed two changes of the validators. But the same validators with the former router had a p99 of 3.9 s in a shortened run, and the new router without one of those changes had 8.2 s. So the sampling of links is needed. The rest of this section, and the table's first row, describe the attempt.
 
 The first try was the review's: a validator that has owed something for 2 s gets nothing new, and its debts go elsewhere after a timeout. It had 18 failures among the 52 stories of `crates/client/tests/routing`.
 

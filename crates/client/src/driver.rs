@@ -92,7 +92,7 @@ impl Driver {
             members,
             hopeful: BTreeSet::from_iter(candidates.clone()),
             dead_end: Arc::default(),
-            router: Router::new(now, candidates),
+            router: Router::new(now, candidates, validators.options.retry_bytes),
             validators,
             streams: BTreeMap::new(),
             serial: 0,
@@ -294,7 +294,7 @@ impl Driver {
                 if self.router.owed(validator, numbers.clone()).is_some() {
                     self.sent.remove(numbers.clone());
                 }
-                self.router.refused(now, validator, numbers);
+                self.router.refused(validator, numbers);
                 *self.trouble.lock() = Some(Error::unavailable(validator, refused.reason));
             }
             Outcome::Window(window) => {
@@ -304,7 +304,7 @@ impl Driver {
                     *self.trouble.lock() = Some(Error::unavailable(validator, why));
                 }
             }
-            Outcome::Accepted(numbers) => self.router.accepted(validator, numbers.range()),
+            Outcome::Accepted(numbers) => self.router.accepted(now, validator, numbers.range()),
             Outcome::Compact(saved) => {
                 let claims = self.claims(validator, saved.placements)?;
                 let proven = self.auditor.compact(saved.log, &claims)?;
@@ -356,18 +356,18 @@ impl Driver {
         *self.trouble.lock() = None;
         self.refused_by.clear();
         self.waiting_since = now;
-        for (claim, evidence) in claims.iter().zip(evidence) {
-            for run in self.router.saved(now, validator, claim.numbers.clone()) {
-                let numbers = run.numbers();
-                let index = claim.index + (numbers.start - claim.numbers.start) as u32;
-                let (position, evidence) = (Position { slot, index }, evidence.clone());
-                let resent = self.resent.overlaps(&numbers);
-                self.sent.remove(numbers.clone());
-                self.resent.remove(numbers.clone());
-                self.in_doubt.remove(numbers.clone());
-                let saved = Saved { numbers, position, validator, resent, run, evidence };
-                let _ = self.saved.send(Ok(saved));
-            }
+        let numbers = claims.iter().map(|claim| claim.numbers.clone());
+        for run in self.router.saved(now, validator, numbers) {
+            let numbers = run.numbers();
+            let which = claims.partition_point(|claim| claim.numbers.end <= numbers.start);
+            let index = claims[which].index + (numbers.start - claims[which].numbers.start) as u32;
+            let (position, evidence) = (Position { slot, index }, evidence[which].clone());
+            let resent = self.resent.overlaps(&numbers);
+            self.sent.remove(numbers.clone());
+            self.resent.remove(numbers.clone());
+            self.in_doubt.remove(numbers.clone());
+            let saved = Saved { numbers, position, validator, resent, run, evidence };
+            let _ = self.saved.send(Ok(saved));
         }
     }
 }

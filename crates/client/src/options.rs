@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tidelog_core::{Mirrors, Signers, ValidatorId, ViewKey};
 
+use crate::routing::RETRY_BUDGET_BYTES;
 use crate::{Credentials, ProofStore};
 
 /// Which proof of being saved to ask for.
@@ -80,6 +81,9 @@ pub struct Options {
     /// How much a pipeline holds before [`Sender::send`](crate::Sender::send) waits. A transaction counts until
     /// [`Saves::next`](crate::Saves::next) has returned it, however long it has been saved.
     pub pipeline_bytes: u32,
+    /// How much of what a lost validator owes a new pipeline may send elsewhere at once. It earns a tenth of what it
+    /// saves, and the rest waits for up to 30 s. More makes failover quicker, and can leave more copies in the log.
+    pub retry_bytes: usize,
     /// How many unsigned payments the [`EntryReader`](crate::EntryReader)s of a client and its clones remember between
     /// them, at up to 40 bytes each. Each may also have a 64th of this, and one page. With more payments valid at
     /// once they read parts of the log several times, and so get slower.
@@ -137,6 +141,7 @@ impl Default for Options {
             credentials: Credentials::default(),
             timeout: Duration::from_secs(30),
             pipeline_bytes: 64 << 20,
+            retry_bytes: RETRY_BUDGET_BYTES.0,
             remembered_payments: 64_000_000,
             memos: None,
             memo_bytes: 1_200_000_000,

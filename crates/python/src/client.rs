@@ -92,6 +92,7 @@ impl Client {
             sealed,
             mirror,
             signers,
+            retry_bytes: stream::BACKLOG_BYTES,
             spares: Some(spares.into_iter().map(ValidatorId).collect()),
             credentials: Credentials { token, own_tls, ..Credentials::default() },
             timeout,

@@ -56,6 +56,25 @@ fn a_gateway_with_no_home_gets_its_share_of_an_overloaded_cluster() {
 }
 
 #[test]
+fn a_gateway_with_no_home_avoids_thin_links() {
+    let mut world = World::roaming(16);
+    world.validators[10..].iter_mut().for_each(|validator| validator.per_second = 2000);
+    world.home().manner = Manner::Dead;
+    let load = world.offer(10_000, 30);
+    let thin: u64 = world.validators[10..].iter().map(|validator| validator.received).sum();
+    assert!(thin < load.end / 100, "{thin}");
+}
+
+#[test]
+fn a_gateway_on_a_thin_link_looks_past_others_like_it() {
+    let mut world = World::roaming(16);
+    world.validators[..6].iter_mut().for_each(|validator| validator.per_second = 1000);
+    world.validators[6..].iter_mut().for_each(|validator| validator.per_second = 20_000);
+    world.offer(1300, 30);
+    assert!(world.validators[1..6].iter().all(|validator| validator.received == 0));
+}
+
+#[test]
 fn a_spare_that_was_lost_is_used_again_when_it_is_back() {
     let mut world = World::roaming(4);
     world.home().manner = Manner::Dead;
@@ -82,7 +101,7 @@ fn after_a_restart_of_everybody_each_transaction_returns_to_where_it_was() {
 }
 
 #[test]
-fn validators_that_keep_failing_cause_only_repeats_of_what_they_had_accepted() {
+fn validators_that_keep_failing_cause_no_more_retries_than_the_budget() {
     let mut world = World::roaming(16);
     let mut offered = 0;
     for _ in 0..20 {
@@ -93,8 +112,7 @@ fn validators_that_keep_failing_cause_only_repeats_of_what_they_had_accepted() {
         }
         offered = world.offer(10_000, 4).end;
     }
-    // They live for one second in five.
-    assert!(world.repeats() <= offered / 5, "{}", world.repeats());
+    assert!(world.repeats() <= offered / 10 + (2 << 20) / 250, "{}", world.repeats());
     world.settle();
 }
 

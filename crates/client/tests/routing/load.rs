@@ -23,6 +23,32 @@ fn a_home_that_takes_less_than_twice_as_long_as_the_others_keeps_its_load() {
 }
 
 #[test]
+fn load_leaves_a_much_slower_home_with_no_repeat_and_is_back_when_it_keeps_up() {
+    let mut world = World::roaming(16);
+    world.home().delay_ms = 2400;
+    world.offer(2000, 8);
+    let slow = world.offer(2000, 40);
+    world.home().delay_ms = 800;
+    world.offer(2000, 10);
+    let afterwards = world.offer(2000, 10);
+    world.settle();
+    assert!(world.share_within(&slow, 1000) > 0.999, "{}", world.share_at_home(&slow));
+    assert_eq!((world.share_at_home(&afterwards), world.repeats()), (1.0, 0));
+}
+
+#[test]
+fn a_slow_home_gets_its_load_back_when_the_quicker_ones_are_gone() {
+    let mut world = World::roaming(4);
+    world.home().delay_ms = 1700;
+    world.offer(2000, 20);
+    world.validators[1..].iter_mut().for_each(|validator| validator.manner = Manner::Dead);
+    world.offer(2000, 10);
+    let alone = world.offer(2000, 10);
+    world.offer(0, 2);
+    assert_eq!(world.share_within(&alone, 2000), 1.0);
+}
+
+#[test]
 fn what_home_cannot_carry_goes_to_others_with_no_refusal_and_no_repeat() {
     let mut world = World::roaming(16);
     world.change_all(|validator| validator.per_second = 3000);
@@ -47,6 +73,15 @@ fn load_leaves_a_throttled_home_and_is_back_as_soon_as_it_recovers() {
     world.settle();
     assert_eq!(world.share_within(&throttled, 1500), 1.0);
     assert_eq!((world.share_at_home(&afterwards), world.repeats()), (1.0, 0));
+}
+
+#[test]
+fn idle_validators_on_thin_links_get_nothing_from_a_busy_one() {
+    let mut world = World::with_gateways(16, 10);
+    world.change_all(|validator| validator.per_second = 3000);
+    world.validators[10..].iter_mut().for_each(|validator| validator.per_second = 1000);
+    world.offer(4000, 30);
+    assert!(world.validators[10..].iter().all(|validator| validator.received == 0));
 }
 
 #[test]

@@ -2,14 +2,14 @@
 
 use std::time::Instant;
 
-use tidelog_client::routing::Command;
+use tidelog_client::routing::{Command, Router};
 use tidelog_core::ValidatorId;
 
 #[test]
 fn a_newcomer_does_not_serve_the_ban_of_the_liar_that_had_its_seat() {
     for is_replaced in [false, true] {
         let (now, home) = (Instant::now(), ValidatorId(3));
-        let mut router = crate::world::roaming(now, home, 4, &mut rand::rng());
+        let mut router = Router::roaming(now, home, 4, &mut rand::rng());
         router.lied(now, home);
         if is_replaced {
             router.seated(now, home);

@@ -60,17 +60,17 @@ fn upload_past(
 }
 
 fn roaming(n: u16) -> impl FnOnce(Instant) -> Router {
-    move |now| crate::world::roaming(now, HOME, n, &mut ChaCha8Rng::seed_from_u64(1))
+    move |now| Router::roaming(now, HOME, n, &mut ChaCha8Rng::seed_from_u64(1))
 }
 
 #[test]
 fn a_pinned_client_sends_1_mb_at_5_kb_a_second_without_starting_again() {
-    assert_eq!(upload(|now| Router::new(now, vec![HOME]), 5000), (Some(201), 1));
+    assert_eq!(upload(|now| Router::pinned(now, HOME), 5000), (Some(201), 1));
 }
 
 #[test]
 fn a_stream_that_carries_nothing_is_still_opened_again() {
-    assert_eq!(upload(|now| Router::new(now, vec![HOME]), 0), (None, 8));
+    assert_eq!(upload(|now| Router::pinned(now, HOME), 0), (None, 8));
 }
 
 #[test]

@@ -4,8 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rand::seq::SliceRandom;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use tidelog_client::routing::{Command, Router, Run};
 use tidelog_core::ValidatorId;
@@ -15,14 +14,6 @@ use crate::validator::{Answer, Manner, STEP_MS, TRANSACTION_BYTES, Validator};
 /// The home of the first gateway. Gateway `i` is at home at validator `i`.
 pub const HOME: usize = 0;
 static TRANSACTION: Bytes = Bytes::from_static(&[7; TRANSACTION_BYTES as usize]);
-
-/// A router that prefers `home` among `n` validators, and tries the others in a random order.
-pub fn roaming(now: Instant, home: ValidatorId, n: u16, rng: &mut impl Rng) -> Router {
-    let mut validators: Vec<_> = (0..n).map(ValidatorId).filter(|id| *id != home).collect();
-    validators.shuffle(rng);
-    validators.insert(0, home);
-    Router::new(now, validators)
-}
 
 /// What became of one transaction.
 #[derive(Clone, Default)]
@@ -57,13 +48,13 @@ impl World {
     /// The `seed` decides in which order each gateway tries the spares.
     pub fn seeded(n: u16, gateways: u16, seed: u64) -> Self {
         let (rng, now) = (&mut ChaCha8Rng::seed_from_u64(seed), Instant::now());
-        let router = |home| roaming(now, ValidatorId(home), n, rng);
+        let router = |home| Router::roaming(now, ValidatorId(home), n, rng);
         Self::new(now, n, (0..gateways).map(router).collect())
     }
 
     pub fn pinned(n: u16) -> Self {
         let now = Instant::now();
-        Self::new(now, n, vec![Router::new(now, vec![ValidatorId(0)])])
+        Self::new(now, n, vec![Router::pinned(now, ValidatorId(0))])
     }
 
     fn new(start: Instant, n: u16, gateways: Vec<Router>) -> Self {
@@ -141,9 +132,9 @@ impl World {
         let router = &mut self.gateways[gateway];
         match answer {
             Answer::Window(window) => router.window(now, id, window),
-            Answer::Refused(numbers) => router.refused(now, id, numbers),
+            Answer::Refused(numbers) => router.refused(id, numbers),
             Answer::Accepted(numbers) => {
-                router.accepted(id, numbers.clone());
+                router.accepted(now, id, numbers.clone());
                 for number in numbers {
                     let accepted_by = &mut self.fates[number as usize].accepted_by;
                     if !accepted_by.contains(&index) {
@@ -153,7 +144,7 @@ impl World {
             }
             Answer::Saved(numbers) => {
                 assert!(router.owed(id, numbers.clone()).is_some(), "the bytes must be at hand");
-                for number in router.saved(now, id, numbers).iter().flat_map(Run::numbers) {
+                for number in router.saved(now, id, [numbers]).iter().flat_map(Run::numbers) {
                     let earlier = self.fates[number as usize].saved.replace((self.ms, index));
                     assert_eq!(earlier, None, "{number} is reported saved twice");
                 }
