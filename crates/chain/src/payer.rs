@@ -703,7 +703,9 @@ impl Payer {
         // The proof of its own takeover can come first, and nothing is read before the survey has ended.
         if self.reader.is_idle() || self.room == 0 || !self.has_surveyed {
             let query = self.reader.poll(self.tip());
-            let is_idle = self.unanswered() == 0 || self.writer.is_struck_off();
+            // No carrier has news of a blank batch, and a standby may take over while a device hangs.
+            let only_waits = self.writer.blank().is_some() && self.carriers.in_use() == 0;
+            let is_idle = self.unanswered() == 0 || only_waits || self.writer.is_struck_off();
             let quiet_at = self.back_off.quiet_at().filter(|at| *at <= self.now);
             let failure_at = self.carriers.failure_at().max(self.asked_to_poll_at).max(quiet_at);
             self.polls.advance(self.now, &mut self.network, query, is_idle, failure_at);

@@ -53,6 +53,9 @@ pub struct Carriers {
     signed_at: Option<Duration>,
     /// The stream for which the next batch is being signed.
     chosen: Option<CallId>,
+    /// Those whose lanes a suspect has been compared with. They take turns, or two slow liars that
+    /// call themselves quick would only ever be compared with each other.
+    compared_with: Vec<ValidatorId>,
     /// Who has got the last sending, and since when nobody else has got one.
     carrier: Option<(ValidatorId, Duration)>,
     hedges: u64,
@@ -347,8 +350,12 @@ impl Carriers {
         for call in self.pool.silent(now, |it| self.flights.uses(it)) {
             self.note_broken(now, network, call);
         }
-        if let Some(call) = self.chosen.take()
-            && self.flights.0.last().is_some_and(|it| it.sendings.is_empty())
+        // A device may sign the batch much later. Without its choice, it would be placed as a hedge is.
+        if self.flights.0.last().is_some_and(|it| it.sent_at.is_none())
+            && let Some(call) = self.chosen.take()
+            && self.pool.get(call).is_some_and(|it| {
+                self.pool.is_alive(now, it) && !network.is_resting(now, it.validator)
+            })
         {
             self.send(now, network, self.flights.0.len() - 1, call);
         }
@@ -535,15 +542,25 @@ impl Carriers {
             return None;
         }
         let (choice, suspect) = (self.choice(now, network), self.suspect(now));
-        let other = suspect.and_then(|it| choice.for_keys(unsigned, |other| other.validator != it));
-        let other = other.filter(|it| !it.is_far());
+        let other_than = |tried: &[ValidatorId]| {
+            let suspect = suspect?;
+            let is_fit = |it: &Stream| it.validator != suspect && !tried.contains(&it.validator);
+            choice.for_keys(unsigned, is_fit).filter(|it| !it.is_far())
+        };
+        let untried = other_than(&self.compared_with);
+        let other = untried.or_else(|| other_than(&[]));
         let stream = other.or_else(|| choice.for_keys(unsigned, |_| true))?;
-        let compared = suspect.filter(|_| other.is_some());
+        let compared = suspect.zip(other.map(|it| it.validator));
+        let have_all_had_turns = untried.is_none();
         let bytes = choice.most_bytes(stream).min(self.broken_uploads.most_bytes(now));
         let (_, count) = advised_size(stream);
         (self.chosen, self.signed_at) = (Some(stream.id), Some(now));
         self.hedging.earn(1);
-        compared.into_iter().for_each(|it| self.pool.standing_mut(it).comparisons += 1);
+        if let Some((suspect, other)) = compared {
+            self.pool.standing_mut(suspect).comparisons += 1;
+            self.compared_with.retain(|_| !have_all_had_turns);
+            self.compared_with.push(other);
+        }
         Some((bytes, count))
     }
 

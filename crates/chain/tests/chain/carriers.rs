@@ -8,6 +8,7 @@ use tidelog_chain::Config;
 use tidelog_core::{CarryEvent, DropReason, LaneSpeed, ValidatorId};
 
 use crate::copy::{Copy, config};
+use crate::device::Device;
 use crate::log::counting;
 use crate::world::{Conduct, TICK, World, seconds};
 
@@ -49,6 +50,13 @@ impl Firm {
         let mut firm = Self { load: (10, 25_000), ..Self::new(12, 6, thin) };
         firm.run(seconds(3));
         firm
+    }
+
+    /// The same firm with its key in a device, which signs within a tick.
+    fn with_device(mut self) -> Self {
+        self.copy.move_key_to(self.world.now, Device::taking(Duration::ZERO));
+        self.run(seconds(3));
+        self
     }
 
     /// Returns the longest wait that has ended meanwhile, or still goes on.
@@ -427,6 +435,61 @@ fn a_home_that_is_always_a_little_late_is_found_out() {
     let mut firm = Firm::new(4, 4, |it| it.validators[0].conduct = Conduct::Dawdles(ms(600)));
     firm.run(seconds(120));
     assert_at_most(firm.wait_of(0.9), 600);
+}
+
+#[test]
+fn two_late_lanes_that_boast_are_not_only_compared_with_each_other() {
+    let (bytes_per_s, pace, delay) = (NonZeroU32::MAX, Duration::ZERO, Duration::ZERO);
+    let mut firm = Firm::new(7, 7, |world| world.set_all(|it| it.lane_rate = 2e6));
+    firm.load = (2, 5000);
+    firm.run(seconds(2));
+    for validator in &mut firm.world.validators[..2] {
+        validator.advice.speed = Some(LaneSpeed { bytes_per_s, pace, delay });
+    }
+    firm.set([0, 1], Conduct::Dawdles(ms(900)));
+    firm.run(seconds(100));
+    assert_at_most(firm.wait_of(0.6), 700);
+}
+
+#[test]
+fn a_firm_whose_key_is_in_a_device_finds_a_late_home_out_and_comes_back_to_an_honest_one() {
+    let dawdle = |it: &mut World| it.validators[0].conduct = Conduct::Dawdles(ms(600));
+    let mut firm = Firm::new(4, 4, dawdle).with_device();
+    firm.run(seconds(120));
+    assert_at_most(firm.wait_of(0.9), 800);
+    firm.set([0], Conduct::Honest);
+    firm.run(seconds(650));
+    assert_eq!(firm.lanes(50), [0].into(), "it stays away");
+}
+
+#[test]
+fn any_fault_of_two_carriers_costs_a_large_firm_with_a_device_one_hedge() {
+    for (fault, most) in FAULTS {
+        println!("{fault:?}");
+        let mut firm = Firm::large().with_device();
+        firm.set([0, 1], fault);
+        assert_at_most(firm.run(seconds(5)), most + 800);
+        assert_at_most(firm.run(seconds(3)), 1300);
+        firm.assert_no_takeover();
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn any_fault_of_two_carriers_that_boast_costs_a_large_firm_one_hedge() {
+    let (bytes_per_s, pace, delay) = (NonZeroU32::MAX, Duration::ZERO, Duration::ZERO);
+    for (fault, most) in FAULTS {
+        println!("{fault:?}");
+        let mut firm = Firm::large();
+        for validator in &mut firm.world.validators[..2] {
+            validator.advice.speed = Some(LaneSpeed { bytes_per_s, pace, delay });
+        }
+        firm.run(seconds(3));
+        firm.set([0, 1], fault);
+        let waits = [firm.run(seconds(5)), firm.run(seconds(3))];
+        assert!(waits[0] <= ms(most + 600) && waits[1] <= ms(1100), "known issue: {waits:?}");
+        firm.assert_no_takeover();
+    }
 }
 
 #[test]

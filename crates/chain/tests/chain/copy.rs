@@ -5,10 +5,12 @@ use std::time::Duration;
 
 use tidelog_chain::*;
 use tidelog_core::{
-    CarryEvent, Digest, Envelope, Position, SignedBatch, Slot, Timestamp, ValidatorId,
+    CarryEvent, Digest, Envelope, PayerKey, PayerSigner, Position, Signature, SignedBatch, Slot,
+    Timestamp, ValidatorId,
 };
 
-use crate::log::{CLUSTER, Log, signer};
+use crate::device::Device;
+use crate::log::{CLUSTER, Log, counting, secret, signer};
 use crate::parties::PAYERS_KEYS;
 
 pub const KEEP: Duration = Duration::from_secs(60);
@@ -62,6 +64,8 @@ pub struct Copy {
     pub downloads: usize,
     /// Its wall clock, which stands still unless a test sets it.
     pub clock: Timestamp,
+    /// What signs, unless its signer has the secret.
+    pub device: Option<Device>,
     tip: Option<Tip>,
     signings: Vec<Signing>,
 }
@@ -81,8 +85,31 @@ impl Copy {
             asked,
             downloads,
             clock,
+            device: None,
             tip,
             signings,
+        }
+    }
+
+    /// Starts it again with its key in `device`.
+    pub fn move_key_to(&mut self, now: Duration, device: Device) {
+        let public = self.secret().public();
+        self.config.signer = PayerSigner::without_secret(&counting(), &public).unwrap();
+        self.device = Some(device);
+        self.restart(now);
+    }
+
+    fn secret(&self) -> PayerKey {
+        secret(self.config.signer.number().0 as u8)
+    }
+
+    /// Lets its device work, if it has one.
+    pub fn serve_signatures(&mut self, now: Duration) {
+        while let Some(device) = &mut self.device
+            && let Some(digest) = device.work(now, self.payer.wanted_signature())
+        {
+            self.payer.handle_signature(now, digest, self.secret().sign(&digest));
+            self.drain();
         }
     }
 
@@ -116,6 +143,7 @@ impl Copy {
         self.payer =
             Payer::new(now, self.config.clone(), self.tip.map(|tip| (tip, reach)), backlog);
         (self.streams, self.questions) = Default::default();
+        self.device = self.device.as_ref().map(|it| Device::taking(it.delay));
         self.drain();
     }
 
@@ -211,7 +239,11 @@ impl Copy {
                 self.streams.insert(call, Stream { validator, ..Stream::default() });
             }
             Action::Send(call, batch) => {
-                let is_stored = self.signings.iter().rev().any(|it| it.header == batch.header);
+                assert!(batch.header.part.signature != Signature::BLANK, "it is sent blank");
+                let mut blank = batch.header;
+                blank.part.signature = Signature::BLANK;
+                let mut stored = self.signings.iter().rev().map(|it| it.header);
+                let is_stored = stored.any(|it| it == batch.header || it == blank);
                 assert!(is_stored || batch.bytes.is_empty(), "it is sent before it is stored");
                 self.sent.push(batch.clone());
                 self.streams.get_mut(&call).unwrap().batches.push_back(batch);

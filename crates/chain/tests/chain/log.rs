@@ -15,7 +15,7 @@ pub const ACCOUNT: Account = Account(7);
 /// Real beats are a little slower than the 10 s that they stand for.
 pub const BEAT: Duration = Duration::from_millis(10_500);
 
-fn secret(number: u8) -> PayerKey {
+pub fn secret(number: u8) -> PayerKey {
     PayerKey { secret: [number + 1; 32] }
 }
 

@@ -5,6 +5,7 @@ mod clocks;
 mod copy;
 mod cut_over;
 mod deadlines;
+mod device;
 mod log;
 mod parties;
 mod reading;

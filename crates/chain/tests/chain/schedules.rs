@@ -1,7 +1,7 @@
 //! Random schedules. Copies are forked, restarted and emptied at any step, while validators shuffle,
 //! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
 //! blocks are checked or not. In others, a thief signs false times, or charters list parties and
-//! rotate view keys. `SEEDS=20000` tries more of them.
+//! rotate view keys, or slow devices sign. `SEEDS=20000` tries more of them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,6 +14,7 @@ use tidelog_core::{
 };
 
 use crate::copy::{Copy, KEEP, config, today};
+use crate::device::Device;
 use crate::log::{Fate, counting, signer};
 use crate::parties::LAST_EPOCH;
 use crate::world::{World, seconds};
@@ -34,6 +35,7 @@ struct Schedule {
     has_deadlines: bool,
     has_thief: bool,
     has_parties: bool,
+    has_devices: bool,
 }
 
 /// How often each thing has happened.
@@ -83,6 +85,7 @@ impl Schedule {
         }
         self.copies[place].payer.handle_timeout(now);
         self.copies[place].drain();
+        self.copies[place].serve_signatures(now);
     }
 
     /// A thief extends the chain with an empty batch, which says that a week has passed.
@@ -215,11 +218,20 @@ impl Schedule {
         }
     }
 
+    fn new_copy(&mut self) -> Copy {
+        let mut copy = Copy::new(self.world.now, self.config());
+        if self.has_devices {
+            let delay = Duration::from_millis(self.random.random_range(0..400));
+            copy.move_key_to(self.world.now, Device::taking(delay));
+        }
+        copy
+    }
+
     fn add_copy(&mut self) {
         let resumed = self.snapshots.choose(&mut self.random).cloned();
         let copy = match resumed.filter(|_| self.random.random_bool(0.7)) {
             Some(copy) => copy,
-            None => Copy::new(self.world.now, self.config()),
+            None => self.new_copy(),
         };
         if self.copies.len() < 3 {
             return self.copies.push(copy);
@@ -289,15 +301,21 @@ impl Schedule {
 }
 
 fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
-    run_all_with(is_alone, has_deadlines, has_thief, false);
-    run_all_with(is_alone, has_deadlines, has_thief, true);
+    for extras in [(false, false), (true, false), (true, true)] {
+        run_all_with(is_alone, has_deadlines, has_thief, extras);
+    }
 }
 
-fn run_all_with(is_alone: bool, has_deadlines: bool, has_thief: bool, has_parties: bool) {
+fn run_all_with(
+    is_alone: bool,
+    has_deadlines: bool,
+    has_thief: bool,
+    (has_parties, has_devices): (bool, bool),
+) {
     let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
     let mut counts = Counts::default();
     for seed in 0..seeds {
-        println!("seed {seed}, with parties: {has_parties}");
+        println!("seed {seed}, with parties: {has_parties}, with devices: {has_devices}");
         let (random, world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
         let (copies, snapshots, seen, keys, signing_key) = Default::default();
         let mut schedule = Schedule {
@@ -312,6 +330,7 @@ fn run_all_with(is_alone: bool, has_deadlines: bool, has_thief: bool, has_partie
             has_deadlines,
             has_thief,
             has_parties,
+            has_devices,
         };
         schedule.add_copy();
         (0..STEPS).for_each(|_| schedule.step());

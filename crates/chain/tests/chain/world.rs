@@ -212,6 +212,7 @@ impl World {
                 copy.payer.handle_timeout(now);
             }
             copy.drain();
+            copy.serve_signatures(now);
         }
         let is_awaited = |it: &Sealed| {
             copies.get(it.stream.0).is_some_and(|copy| copy.streams.contains_key(&it.stream.1))
