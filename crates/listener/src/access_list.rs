@@ -13,7 +13,7 @@
 //! | a client leaves the list, or loses a right | every connection that it has used |
 //!
 //! A charter can list thousands of keys, most of which never call. So a client that is known by its
-//! key is *dormant*, and has no share, until its first request.
+//! key is *dormant*, and has no share, while it has no connection.
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -192,7 +192,15 @@ impl<R: Role> AccessList<R> {
     }
 
     pub(crate) fn forget(&self, connection: &Arc<Connection>) {
-        self.state.lock().close(connection);
+        let mut state = self.state.lock();
+        let owner = state.recognised.get(&connection.number).map(|it| it.users[0]);
+        state.close(connection);
+        if let Some(key) = owner.filter(is_key)
+            && state.clients[&key].connections.lock().count() == 0
+        {
+            state.dormant.insert(key);
+            state.divide();
+        }
     }
 
     /// Finds the client that sent `request`, and counts the connection as its own.
@@ -294,9 +302,13 @@ impl<R> State<R> {
         has_room
     }
 
+    fn divide(&mut self) {
+        self.shares = Shares::new(self.limit, self.clients.len() - self.dormant.len());
+    }
+
     /// Shares out the connections anew, and closes what does not fit.
     fn share_out(&mut self) {
-        self.shares = Shares::new(self.limit, self.clients.len() - self.dormant.len());
+        self.divide();
         for client in Vec::from_iter(self.clients.values().cloned()) {
             self.make_room(&client, 0, Holding::first_to_go);
         }
@@ -389,6 +401,41 @@ mod tests {
         assert_eq!((call(&reused).is_some(), call(&left).is_some()), (true, false));
         let holding = list.state.lock().clients[&Credential::None].connections.clone();
         assert_eq!((holding.lock().count(), holding.lock().dispensable()), (20, Some(3)));
+    }
+
+    #[tokio::test]
+    async fn keys_have_shares_while_they_are_in_use_and_leave_every_client_four_connections() {
+        let key = |it: u8| MemberKey::Payer(tidelog_core::PayerPublicKey([it; 32]));
+        let credentials = (0..200).map(|it| Credential::Key(key(it))).chain([Credential::None]);
+        let entry = |credential| Entry { name: "c".into(), credential, requests: 256, role: Plain };
+        let access = Access { tls: None, clients: credentials.map(entry).collect() };
+        let list = AccessList::new(access, 64).unwrap();
+        let request = Request::get("/").header(header::HOST, "localhost").body(()).unwrap();
+        let mut numbers = 0..;
+        let mut connect = |key: Option<MemberKey>| {
+            let connection = Connection::new(numbers.next().unwrap(), Ipv4Addr::LOCALHOST.into());
+            list.add_newcomer(connection.clone());
+            let (open, proven) = (
+                connection.begin_request(),
+                Proven { certificate: None, keys: Vec::from_iter(key) },
+            );
+            match list.recognise(&connection, &proven, &request) {
+                Ok(_) => return Some(open),
+                Err(denial) => assert!(matches!(denial, Denial::Busy(_)), "{denial:?}"),
+            }
+            list.forget(&connection);
+            None
+        };
+        let first = Vec::from_iter((0..).map_while(|_| connect(None)));
+        let keys = Vec::from_iter((0..).map_while(|it| connect(Some(key(it)))));
+        let kept = list.state.lock().clients[&Credential::None].connections.lock().count();
+        assert_eq!((first.len(), keys.len(), kept), (55, 12, 4));
+        let further = Vec::from_iter((0..).map_while(|_| connect(Some(key(0)))));
+        assert_eq!(further.len(), 3);
+
+        keys.iter().chain(&further).for_each(|it| list.forget(&it.connection));
+        assert_eq!(Vec::from_iter((0..).map_while(|_| connect(None))).len(), 55 - kept);
+        assert!(connect(Some(key(199))).is_some());
     }
 
     #[tokio::test]

@@ -119,7 +119,7 @@ impl Sources {
         });
         let by_key = self.members.keys.iter().filter(|_| config.certificate.is_some());
         let by_key = by_key.filter_map(|(name, key)| {
-            let terms = terms_of_key(config, name, key).filter(|it| self.members.admit(it))?;
+            let terms = terms_of_key(config, &self.members, name, key)?;
             Some((terms, Credential::Key(*key), true))
         });
         let admitted = listed.chain(by_key).map(|(client, credential, shares_rates)| {
@@ -153,14 +153,21 @@ fn credentials(config: &PortConfig) -> impl Iterator<Item = (&ClientEntry, Crede
     })
 }
 
-/// The terms on which `key` of the member called `name` is admitted, unless it would have no right.
-fn terms_of_key(config: &PortConfig, name: &str, key: &MemberKey) -> Option<ClientEntry> {
-    let unlisted =
-        || ClientEntry { rights: vec![Right::Submit, Right::Read], ..ClientEntry::default() };
-    let mut terms = config.terms_for_keys_of(name).cloned().unwrap_or_else(unlisted);
+/// The terms on which `key` of the member called `name` is admitted, unless it has no right.
+fn terms_of_key(
+    config: &PortConfig,
+    members: &Members,
+    name: &str,
+    key: &MemberKey,
+) -> Option<ClientEntry> {
+    let unlisted = members.admits_unlisted_keys.then(|| ClientEntry {
+        rights: vec![Right::Submit, Right::Read],
+        ..ClientEntry::default()
+    });
+    let mut terms = config.terms_for_keys_of(name).cloned().or(unlisted)?;
     terms.name = name.into();
     terms.rights.retain(|it| *it == Right::Read || matches!(key, MemberKey::Payer(_)));
-    (!terms.rights.is_empty()).then_some(terms)
+    (!terms.rights.is_empty() && members.admit(&terms)).then_some(terms)
 }
 
 fn entry(client: ClientEntry, credential: Credential, rates: Arc<Rates>) -> Entry<Client> {

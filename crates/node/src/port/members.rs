@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidelog_api::key_in_token;
-use tidelog_core::{Charter, Cluster, Digest, MemberKey, NodeId, Verifier};
+use tidelog_core::{Charter, Cluster, Digest, MemberKey, NodeId, Protocol, Verifier};
 
 use super::config::ClientEntry;
 
@@ -20,6 +20,9 @@ pub struct Members {
     /// The keys of the payers and parties, with their names. A party never leaves the charter, so
     /// that of a former member is left out here.
     pub(super) keys: Vec<(String, MemberKey)>,
+    /// Whether a key that no entry covers is admitted. In a cluster that is older than rule Y7, a
+    /// list may keep a firm out by lacking it, and the log is in the clear.
+    pub(super) admits_unlisted_keys: bool,
     /// Every signing key that this node has had, in hex, unless it is a founding validator.
     own_keys: Option<BTreeSet<String>>,
 }
@@ -64,6 +67,7 @@ impl Members {
             let key = (party.name.clone(), MemberKey::View(party.view_key));
             members.keys.extend((!members.has_left(&party.name)).then_some(key));
         }
+        members.admits_unlisted_keys = charters[0].terms().protocol >= Protocol::TIMESTAMPED;
         let is_founder = charters[0].terms().seats.iter().any(|it| it.node.id == me);
         members.own_keys = (!is_founder).then_some(own_keys);
         members

@@ -18,7 +18,8 @@ pub enum Rejection {
     TooLarge,
     #[error(
         "this port needs a client certificate or `Authorization: Bearer TOKEN` that it knows. Unless \
-         it is a founding validator's, `tidelog token` must have made the token for this node"
+         it is a founding validator's, `tidelog token` must have made the token for this node. \
+         A key of the charter may need an entry with `charter_keys`"
     )]
     Unknown,
     #[error("{0}")]
