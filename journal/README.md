@@ -159,6 +159,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [a-payments-microseconds](a-payments-microseconds.md) | A sealed payment takes a gateway 10.6 µs, of which the formats require about 4. HTTP brings 45,000 a second. |
 | [an-application-needs-only-its-gateway](an-application-needs-only-its-gateway.md) | A gateway serves receipts, statements and verdicts from the code of the command, and long polls. |
 | [admission-by-key](admission-by-key.md) | A gateway proves a key of the charter on each TLS connection, so no node lists its certificate. |
+| [testing-keys-and-the-hsm](testing-keys-and-the-hsm.md) | A slow HSM stopped all payments at locked ports, an upgrade let revoked firms back in, and a blank batch lost its lane. No key counted twice. |
 | [the-payers-key-in-an-hsm](the-payers-key-in-an-hsm.md) | A batch stays blank until the device has signed it. SoftHSM adds nothing to a payment's wait, and takes a third of a burst's rate. |
 | [an-audit-log](an-audit-log.md) | A line is synced before each payment is taken. That costs about 3 µs a payment. |
 | [sharing-a-gateway](sharing-a-gateway.md) | Keys, receipts and connections each have a share for each application, and a deadline no longer cancels everything after a stall. |

@@ -12,7 +12,7 @@
 | The charter's key signs a TLS key once | An outage of the HSM would not touch connections. But whoever copies that key from memory is admitted until a charter changes the key in the HSM. |
 | **A proof between the handshake and HTTP/2,** agreed on by ALPN | This was chosen (rule Y7). Clients and ports that do not know the name go on with `h2`. |
 
-A payer signs a hash of the exporter, which costs no round trip. A payee answers an X25519 challenge, which costs one for each connection. Only TLS 1.3 is taken, since with 1.2 a node may be able to give two connections one secret.
+A payer signs a hash of the exporter, [or several at once](testing-keys-and-the-hsm.md), which costs no round trip. A payee answers an X25519 challenge, which costs one for each connection. Only TLS 1.3 is taken, since with 1.2 a node may be able to give two connections one secret.
 
 **What follows from it.**
 
@@ -22,4 +22,4 @@ A payer signs a hash of the exporter, which costs no round trip. A payee answers
 - A charter can list thousands of keys. Equal shares for all of them would have left the listed clients one connection each, so a key has a share only while it is in use.
 - A certificate used to show a gateway which validator is its firm's own. A key is welcome everywhere, so a gateway with `--identity` still chooses its home by that alone, and one without takes the first that answers.
 
-**What it costs.** Taking a gateway off the list no longer shuts it out. An entry with its name and no rights does, and one called `*` turns all of this off.
+**What it costs.** Taking a gateway off the list no longer shuts it out. An entry with its name and no rights does, and one called `*` turns all of this off. In a cluster from before protocol 5 it is off until an entry turns it on.

@@ -29,8 +29,7 @@ pub trait KeyHolder: Send + Sync {
 
 impl KeyHolder for PayerKey {
     fn prove(&self, binding: Binding) -> BoxFuture<'_, Option<PayerProof>> {
-        let proof = PayerProof::new(self.public(), self.sign(&binding.digest()));
-        std::future::ready(Some(proof)).boxed()
+        std::future::ready(Some(PayerProof::new(self, &binding))).boxed()
     }
 
     fn until_in_order(&self) -> BoxFuture<'static, ()> {
@@ -75,7 +74,7 @@ impl MemberKeys {
         let outdated = if let Some(payer) = &self.payer
             && let Some(proof) = payer.prove(binding).await
         {
-            stream.write_all(&[&[KeyOffer::Payer as u8], proof.0.as_flattened()].concat()).await?;
+            stream.write_all(&proof.to_bytes()).await?;
             None
         } else {
             self.prove_view_keys(&mut stream, &binding).await?;

@@ -18,7 +18,7 @@ use sha2::Sha256;
 
 use crate::signature::parse_key;
 use crate::view_key::expand;
-use crate::{Digest, Hasher, PayerPublicKey, Signature, ViewKey, ViewPublicKey};
+use crate::{Digest, Hasher, PayerKey, PayerPublicKey, Signature, ViewKey, ViewPublicKey};
 
 /// The name in TLS of HTTP/2 with a proof before it.
 pub const KEY_PROOF_ALPN: &[u8] = b"tidelog-key/1";
@@ -58,7 +58,7 @@ impl Binding {
     /// The exporter's label. It has no context.
     pub const LABEL: &[u8] = b"EXPORTER-tidelog-key-proof";
 
-    /// What a payer signs. The label sets it apart from all else that such a key signs.
+    /// The name of its connection, which may be shown to other nodes.
     pub fn digest(&self) -> Digest {
         Hasher::new(b"tidelog/key-proof/").digest(&Digest(self.0)).finish()
     }
@@ -72,22 +72,46 @@ impl Binding {
     }
 }
 
-/// A payer's public key, and its signature on the [digest](Binding::digest) of the binding.
-pub struct PayerProof(pub [[u8; 32]; 3]);
+/// A payer's signature on the names of some connections. A gateway opens many at once, and a slow
+/// device could not sign for each before that is given up.
+#[derive(Clone)]
+pub struct PayerProof {
+    /// Who has signed.
+    pub key: PayerPublicKey,
+    /// On the [digest](Self::digest) of the connections.
+    pub signature: Signature,
+    /// The [digests](Binding::digest) of their bindings, of which there are at most [`Self::MOST`].
+    pub connections: Vec<Digest>,
+}
 
 impl PayerProof {
-    /// That of `key`, which has made `signature`.
-    pub fn new(key: PayerPublicKey, signature: Signature) -> Self {
-        let (halves, _) = signature.0.as_chunks();
-        Self([key.0, halves[0], halves[1]])
+    /// The most connections for one signature.
+    pub const MOST: usize = u8::MAX as usize;
+
+    /// That of `key` for the connection with this `binding` alone.
+    pub fn new(key: &PayerKey, binding: &Binding) -> Self {
+        let connections = vec![binding.digest()];
+        Self { key: key.public(), signature: key.sign(&Self::digest(&connections)), connections }
+    }
+
+    /// What a payer signs. The label sets it apart from all else that such a key signs.
+    pub fn digest(connections: &[Digest]) -> Digest {
+        connections.iter().fold(Hasher::new(b"tidelog/key-proofs/"), Hasher::digest).finish()
+    }
+
+    /// As it is sent, with the byte that announces it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let (offer, count) = ([KeyOffer::Payer as u8], [self.connections.len() as u8]);
+        let mut bytes = [&offer[..], &self.key.0, &self.signature.0, &count].concat();
+        bytes.extend(self.connections.iter().flat_map(|it| it.0));
+        bytes
     }
 
     /// The key that it proves on the connection with this `binding`.
     pub fn verify(&self, binding: &Binding) -> Option<MemberKey> {
-        let [key, signature @ ..] = &self.0;
-        let signature = Signature(signature.as_flattened().try_into().ok()?);
-        let holds = signature.is_by(&parse_key(key)?, &binding.digest().0);
-        holds.then_some(MemberKey::Payer(PayerPublicKey(*key)))
+        let holds = self.connections.contains(&binding.digest())
+            && self.signature.is_by(&parse_key(&self.key.0)?, &Self::digest(&self.connections).0);
+        holds.then_some(MemberKey::Payer(self.key))
     }
 }
 

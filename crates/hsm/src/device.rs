@@ -2,6 +2,7 @@
 //! signature. They are told that it is out of order after a failure, and after [`PATIENCE`].
 //!
 //! The thread signs batches before the proofs for new connections, which nodes can bring about.
+//! One signature serves all connections that wait, so each waits for at most three.
 //! With nothing to sign it tries the device by itself, so that a fault shows before a payment comes.
 
 use std::collections::VecDeque;
@@ -45,21 +46,57 @@ struct Shared {
 
 #[derive(Default)]
 struct Work {
-    /// By [`Urgency`]. Each caller has one request, and those who have given up are dropped.
-    requests: [VecDeque<Request>; 2],
+    /// Each caller has one request, and those who have given up are dropped.
+    batches: Requests<Signature>,
+    proofs: Requests<PayerProof>,
     calling_since: Option<Instant>,
     is_closed: bool,
 }
 
-type Request = (Digest, oneshot::Sender<Signature>);
+type Requests<T> = VecDeque<(Digest, oneshot::Sender<T>)>;
 
 /// Its key, or why it is out of order.
 type Health = Result<PayerPublicKey, TokenError>;
 
-#[derive(Clone, Copy)]
-enum Urgency {
-    Batch,
-    Proof,
+/// What the next signature is for.
+enum Job {
+    Batch(Digest, oneshot::Sender<Signature>),
+    Proofs(Vec<Digest>, Vec<oneshot::Sender<PayerProof>>),
+    Trial,
+}
+
+impl Work {
+    fn next_job(&mut self) -> Job {
+        self.batches.retain(|(_, reply)| !reply.is_closed());
+        self.proofs.retain(|(_, reply)| !reply.is_closed());
+        if let Some((digest, reply)) = self.batches.pop_front() {
+            return Job::Batch(digest, reply);
+        }
+        let count = self.proofs.len().min(PayerProof::MOST);
+        let (connections, replies) = self.proofs.drain(..count).unzip();
+        if count == 0 { Job::Trial } else { Job::Proofs(connections, replies) }
+    }
+}
+
+impl Job {
+    fn digest(&self) -> Digest {
+        match self {
+            Self::Batch(digest, _) => *digest,
+            Self::Proofs(connections, _) => PayerProof::digest(connections),
+            Self::Trial => Hasher::new(b"tidelog/trial/").finish(),
+        }
+    }
+
+    fn answer(self, key: PayerPublicKey, signature: Signature) {
+        match self {
+            Self::Batch(_, reply) => _ = reply.send(signature),
+            Self::Proofs(connections, replies) => {
+                let proof = PayerProof { key, signature, connections };
+                replies.into_iter().for_each(|it| _ = it.send(proof.clone()));
+            }
+            Self::Trial => {}
+        }
+    }
 }
 
 impl Device {
@@ -115,7 +152,8 @@ impl DeviceKey {
     pub async fn sign_batch(&self, digest: Digest) -> Signature {
         loop {
             self.shared.until_in_order().await;
-            if let Some(signature) = self.shared.sign(digest, Urgency::Batch).await {
+            // It takes a signature however late, or a device that is always overdue would sign none.
+            if let Ok(signature) = self.shared.request(digest, |it| &mut it.batches).await {
                 return signature;
             }
         }
@@ -132,8 +170,12 @@ struct Holder(Arc<Shared>);
 impl KeyHolder for Holder {
     fn prove(&self, binding: Binding) -> BoxFuture<'_, Option<PayerProof>> {
         Box::pin(async move {
-            let public = self.0.health.borrow().clone().ok()?;
-            Some(PayerProof::new(public, self.0.sign(binding.digest(), Urgency::Proof).await?))
+            let mut health = self.0.health.subscribe();
+            health.borrow().as_ref().ok()?;
+            tokio::select! {
+                proof = self.0.request(binding.digest(), |it| &mut it.proofs) => proof.ok(),
+                _ = health.wait_for(Result::is_err) => None,
+            }
         })
     }
 
@@ -150,19 +192,18 @@ impl Shared {
         health.clone().expect("that was waited for")
     }
 
-    async fn sign(&self, digest: Digest, urgency: Urgency) -> Option<Signature> {
-        let (mut health, (reply, signature)) = (self.health.subscribe(), oneshot::channel());
-        health.borrow().as_ref().ok()?;
-        {
-            let requests = &mut self.work.lock().requests[urgency as usize];
-            requests.retain(|(_, reply)| !reply.is_closed());
-            requests.push_back((digest, reply));
-        }
+    /// Puts `digest` in a `queue`. No answer comes if the device fails.
+    fn request<T>(
+        &self,
+        digest: Digest,
+        queue: fn(&mut Work) -> &mut Requests<T>,
+    ) -> oneshot::Receiver<T> {
+        let (mut work, (reply, answer)) = (self.work.lock(), oneshot::channel());
+        let queue = queue(&mut work);
+        queue.retain(|(_, reply)| !reply.is_closed());
+        queue.push_back((digest, reply));
         self.changed.notify_all();
-        tokio::select! {
-            signature = signature => signature.ok(),
-            _ = health.wait_for(Result::is_err) => None,
-        }
+        answer
     }
 
     async fn watch_calls(self: Arc<Self>) {
@@ -176,31 +217,30 @@ impl Shared {
     }
 
     fn run(&self, mut token: Token) {
-        let (trial, mut pause) = (Hasher::new(b"tidelog/trial/").finish(), Duration::ZERO);
+        let mut pause = Duration::ZERO;
         let mut work = self.work.lock();
         loop {
             let is_idle =
-                |it: &mut Work| !it.is_closed && it.requests.iter().all(VecDeque::is_empty);
-            self.changed.wait_while_for(&mut work, is_idle, pause);
+                |it: &mut Work| !it.is_closed && it.batches.is_empty() && it.proofs.is_empty();
+            let is_due = self.changed.wait_while_for(&mut work, is_idle, pause).timed_out();
             if work.is_closed {
                 // Unloading the module could coincide with its own end, as the process exits.
                 return std::mem::forget(token);
             }
-            let request = work.requests.iter_mut().find_map(VecDeque::pop_front);
-            if request.as_ref().is_some_and(|(_, reply)| reply.is_closed()) {
+            let job = work.next_job();
+            if matches!(job, Job::Trial) && !is_due {
                 continue;
             }
             work.calling_since = Some(Instant::now());
             drop(work);
-            let signed = token.sign(&request.as_ref().map_or(trial, |it| it.0).0);
-            let health = signed.clone().and_then(|_| token.public());
+            let signed = token.sign(&job.digest().0).and_then(|it| Ok((token.public()?, it)));
             work = self.work.lock();
             work.calling_since = None;
             self.changed.notify_all();
-            pause = if health.is_ok() { TRY_EVERY } else { TRY_AGAIN_EVERY };
-            self.report(health);
-            if let Some(((_, reply), signature)) = request.zip(signed.ok()) {
-                _ = reply.send(signature);
+            pause = if signed.is_ok() { TRY_EVERY } else { TRY_AGAIN_EVERY };
+            self.report(signed.clone().map(|(key, _)| key));
+            if let Ok((key, signature)) = signed {
+                job.answer(key, signature);
             }
         }
     }

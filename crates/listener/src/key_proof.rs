@@ -4,7 +4,8 @@
 use std::io;
 
 use tidelog_core::{
-    Binding, Challenge, KEY_PROOF_ALPN, KeyOffer, MemberKey, PayerProof, ViewProof,
+    Binding, Challenge, Digest, KEY_PROOF_ALPN, KeyOffer, MemberKey, PayerProof, PayerPublicKey,
+    Signature, ViewProof,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::rustls::{ProtocolVersion, ServerConnection};
@@ -31,8 +32,14 @@ pub async fn receive_key_proof(
     match KeyOffer::from_byte(stream.read_u8().await?).ok_or_else(is_false)? {
         KeyOffer::Nothing => Ok(Vec::new()),
         KeyOffer::Payer => {
-            let mut proof = PayerProof(Default::default());
-            stream.read_exact(proof.0.as_flattened_mut()).await?;
+            let (mut key, mut signature) = (PayerPublicKey([0; 32]), Signature::BLANK);
+            stream.read_exact(&mut key.0).await?;
+            stream.read_exact(&mut signature.0).await?;
+            let mut connections = vec![Digest::ZERO; stream.read_u8().await?.into()];
+            for connection in &mut connections {
+                stream.read_exact(&mut connection.0).await?;
+            }
+            let proof = PayerProof { key, signature, connections };
             Ok(vec![proof.verify(binding).ok_or_else(is_false)?])
         }
         KeyOffer::View => {

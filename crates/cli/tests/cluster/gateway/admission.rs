@@ -8,8 +8,8 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use tidelog_client::{Client, Credentials, Error, MemberKeys, Options, Read, Right};
 use tidelog_core::{
-    Binding, Digest, KEY_PROOF_ALPN, KeyOffer, PayerKey, PayerProof, ValidatorId, ViewKeyFile,
-    ViewProof, read_secret,
+    Binding, Digest, KEY_PROOF_ALPN, KeyOffer, PayerKey, PayerProof, Protocol, ValidatorId,
+    ViewKeyFile, ViewProof, read_secret,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -17,6 +17,7 @@ use tokio_rustls::client::TlsStream;
 
 use super::handovers::Load;
 use super::harness::*;
+use crate::earlier_log::EarlierLog;
 use crate::harness::{Cluster, TIMEOUT, until};
 
 pub const CA: [&str; 2] = ["--ca", "port.pem"];
@@ -146,7 +147,7 @@ async fn a_payer_and_a_payee_that_nobody_lists_use_validators_mirrors_and_shards
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_charter_ends_the_admission_of_the_keys_that_it_drops_also_on_open_streams() {
-    let cluster = start_locked(with_three_payers(), 4, "");
+    let mut cluster = start_locked(with_three_payers(), 4, "");
     let files =
         ["payer-0/spare-1.key", "payer-1/view.keys", "payer-2/payer.key", "payer-2/view.keys"];
     let dropped = files.map(|file| holder_of(&cluster, file));
@@ -173,6 +174,13 @@ async fn a_charter_ends_the_admission_of_the_keys_that_it_drops_also_on_open_str
     // The payee's gateway has found its new key by itself.
     payer.pay("after", "?to=payer-1", "20").await;
     assert_eq!(payee.log(0, "&topic=payer-1").await.len(), 2);
+
+    // It has nobody from whom it could learn of the charter again.
+    (0..4).for_each(|node| cluster.kill(node));
+    cluster.start(0);
+    for client in &dropped {
+        assert_eq!(rights(client).await, [false; 2]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -223,6 +231,24 @@ async fn the_entry_with_a_members_name_gives_its_keys_their_rights_and_their_one
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_upgrade_gives_no_right_to_a_firm_that_the_list_has_left_out_or_limited() {
+    let hash = Digest::of(b"secret");
+    let limited = format!(
+        "[[port.clients]]\nname = 'its gateway'\nmember = 'payer-0'\nrights = ['submit']\n\
+         token_sha256 = '{hash}'"
+    );
+    let cluster = start_locked(EarlierLog::under(Protocol::TIMED).cut_over(), 4, &limited);
+    let firms = [0, 1].map(|payer| holder_of(&cluster, &format!("payer-{payer}/payer.key")));
+    assert_eq!([rights(&firms[0]).await, rights(&firms[1]).await], [[false; 2]; 2]);
+
+    let all = "[[port.clients]]\nname = '*'\ncharter_keys = true\nrights = ['submit', 'read']";
+    cluster.edit(&cluster.config(0), &limited, all);
+    cluster.signal(0, Signal::HUP);
+    let admitted = async { while rights(&firms[1]).await != [true; 2] {} };
+    tokio::time::timeout(TIMEOUT, admitted).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_proof_admits_nobody_on_another_connection_though_its_challenge_is_passed_on() {
     let cluster = start_locked(Cluster::created(4), 4, "");
     let key: PayerKey = read_secret(&cluster.path(PAYER[1])).unwrap();
@@ -232,6 +258,11 @@ async fn a_proof_admits_nobody_on_another_connection_though_its_challenge_is_pas
     for node in [0, 1] {
         let (stream, _) = connect(&cluster, node).await;
         assert_eq!(status_after(stream, &payer_proof(&key, &seen)).await, "");
+
+        let (stream, binding) = connect(&cluster, node).await;
+        let mut widened = PayerProof::new(&key, &seen);
+        widened.connections.push(binding.digest());
+        assert_eq!(status_after(stream, &widened.to_bytes()).await, "");
 
         let (mut stream, _) = connect(&cluster, node).await;
         let proof = ViewProof::new(&view_key, challenge(&mut stream).await, &seen);
@@ -260,8 +291,7 @@ async fn connect(cluster: &Cluster, node: usize) -> (TlsStream<TcpStream>, Bindi
 }
 
 fn payer_proof(key: &PayerKey, binding: &Binding) -> Vec<u8> {
-    let proof = PayerProof::new(key.public(), key.sign(&binding.digest()));
-    [&[KeyOffer::Payer as u8], proof.0.as_flattened()].concat()
+    PayerProof::new(key, binding).to_bytes()
 }
 
 async fn challenge(stream: &mut TlsStream<TcpStream>) -> [u8; 32] {

@@ -29,6 +29,8 @@ static Word sign(Word session, void *data, Word length, unsigned char *signature
     const Word device_removed = 0x32;
     while (exists("hsm-hangs")) usleep(10000);
     if (exists("hsm-is-slow")) usleep(100000);
+    if (exists("hsm-crawls") && signature) sleep(1);
+    if (exists("hsm-is-overdue") && signature) sleep(6);
     if (exists("hsm-fails")) return device_removed;
     if (unlink("hsm-restarts") == 0) ((Word(*)(void *))real->functions[FINALIZE])(NULL);
     Word (*call)(Word, void *, Word, void *, Word *) = real->functions[SIGN];

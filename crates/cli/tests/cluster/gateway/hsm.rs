@@ -117,6 +117,28 @@ async fn an_hsm_that_hangs_fails_or_lies_gets_503_while_the_gateway_reads_on_new
     assert!(!logged(&cluster).contains("dropped a batch"), "{}", logged(&cluster));
 }
 
+/// Each stream to a carrier is a new connection, which the HSM must prove before that is given up.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SoftHSM"]
+async fn a_crawling_hsm_pays_at_locked_ports_also_once_its_carrier_is_dead() {
+    let mut cluster = with_hsm(start_locked(Cluster::created(7), 7, ""));
+    set_fault(&cluster, "crawls", true);
+    let (_gateway, app) = start(&cluster, &[&IN_HSM[..], &CA].concat());
+    app.pay("first", "", "10").await;
+    cluster.kill(app.metric("carrier").await as usize);
+    app.pay("second", "", "10").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SoftHSM"]
+async fn an_hsm_whose_every_signature_is_overdue_still_pays() {
+    let cluster = with_hsm(Cluster::running(4));
+    let (_gateway, app) = start(&cluster, &IN_HSM);
+    app.pay("first", "", "10").await;
+    set_fault(&cluster, "is-overdue", true);
+    app.pay("second", "", "10").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs SoftHSM"]
 async fn a_batch_that_was_stored_before_the_hsm_had_signed_it_counts_once_after_a_restart() {

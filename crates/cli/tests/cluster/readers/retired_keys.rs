@@ -4,7 +4,7 @@ use std::fs;
 
 use tidelog_core::{
     Account, Ack, Batch, Checkpoint, CheckpointProof, Contents, Digest, Keyring, Leaf, Proof,
-    Receipt, Signer, Slot, SlotKind, SlotTime, StatementLine,
+    Receipt, Signer, Slot, SlotKind, SlotTime, StatementLine, merkle,
 };
 use tidelog_node::config::{KeyFile, read_secret};
 
@@ -105,6 +105,51 @@ fn retired_keys_cannot_make_up_a_payment_that_its_payer_never_signed() {
     );
     cluster.refusal(&["verify", "forged.json"]);
     cluster.refusal(&["verify", "forged.json", &offline(&cluster)]);
+}
+
+/// `true_one` after `change`, in a log that only the `stolen` keys vouch for.
+fn forged(
+    true_one: &Receipt,
+    stolen: &[Keyring; 2],
+    change: fn(&mut Receipt, &mut Leaf),
+) -> String {
+    let Proof::Compact { log, .. } = &true_one.proof else { panic!("another kind") };
+    let (mut receipt, mut leaf) = (true_one.clone(), log.leaf);
+    change(&mut receipt, &mut leaf);
+    let batch = Batch::of([&receipt.transaction]).unwrap();
+    leaf.contents = Some(Contents::of(&batch, leaf.kind, leaf.time));
+    let Checkpoint { slots, .. } = log.checkpoint;
+    let root = merkle::root_from_path(leaf.hash(), leaf.slot.0, slots.0, &log.path).unwrap();
+    let (checkpoint, path) = (Checkpoint { slots, root }, log.path.clone());
+    let log =
+        CheckpointProof { checkpoint, acks: acks(stolen, &checkpoint.statement()), leaf, path };
+    receipt.proof = Proof::Compact { log, path: Vec::new() };
+    serde_json::to_string(&receipt).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slot_that_has_confirmed_a_true_compact_receipt_confirms_no_forged_one() {
+    let cluster = Cluster::running(4);
+    cluster.ok(&["submit", "pay carol", "--compact", "--receipt", "true.json"]);
+    let stolen = retire_two_keys(&cluster, || ());
+    let text = fs::read_to_string(cluster.path("true.json")).unwrap();
+    let true_one = serde_json::from_str(&text).unwrap();
+    let (_gateway, app) = start_with(&cluster, 0, &[]);
+    let verify = |it: &str| app.http.post(format!("{}/v1/verify", app.address)).body(it.to_owned());
+    assert_eq!(insist(verify(&text)).await.0, 200);
+    let changes: [fn(&mut Receipt, &mut Leaf); 3] = [
+        |receipt, _| receipt.transaction = "pay mallory".into(),
+        |_, leaf| leaf.time = SlotTime::Unknown,
+        |_, leaf| leaf.kind = SlotKind::Counted(Account(0)),
+    ];
+    for change in changes {
+        let forged = forged(&true_one, &stolen, change);
+        fs::write(cluster.path("both.json"), format!("{}\n{forged}\n", text.trim())).unwrap();
+        cluster.ok(&["verify", "both.json", "--accept-retired-keys"]);
+        assert!(cluster.refusal(&["verify", "both.json"]).contains("is forged"));
+        let (status, problem) = insist(verify(&forged)).await;
+        assert!(status != 200 && problem.to_string().contains("is forged"), "{problem}");
+    }
 }
 
 #[test]
