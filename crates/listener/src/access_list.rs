@@ -400,7 +400,8 @@ mod tests {
         open.extend(connect(100));
         assert_eq!((call(&reused).is_some(), call(&left).is_some()), (true, false));
         let holding = list.state.lock().clients[&Credential::None].connections.clone();
-        assert_eq!((holding.lock().count(), holding.lock().dispensable()), (20, Some(3)));
+        let holding = holding.lock();
+        assert_eq!((holding.count(), holding.dispensable()), (20, Some(3)));
     }
 
     #[tokio::test]
