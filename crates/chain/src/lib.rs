@@ -33,10 +33,12 @@ mod policy;
 mod rules;
 
 pub use calls::{Action, Answer, CallId, Question};
-pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
+pub use data::{
+    ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict, WINDOW,
+};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
     Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, HeadStart, Horizon, LONGEST_STEP,
-    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated, WINDOW,
+    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated,
     retention_stated_by,
 };

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use tidelog_core::{Beat, Block, PayerHeader, Timestamp};
 
-/// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
-pub const WINDOW: usize = 32;
+use crate::data::WINDOW;
+
 /// The most by which running time grows between two readings of the monotonic clock. A longer step
 /// is a pause of the process or a leap of that clock.
 pub const LONGEST_STEP: Duration = Duration::from_secs(20);

@@ -9,7 +9,7 @@ mod reader;
 mod retention;
 mod writer;
 
-pub use ages::{Age, HeadStart, LONGEST_STEP, WINDOW};
+pub use ages::{Age, HeadStart, LONGEST_STEP};
 pub use former_counters::retention_stated_by;
 pub use lists::{Lists, Predecessors};
 pub use pending::{Backlog, Pending, Postponed};

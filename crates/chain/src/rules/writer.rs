@@ -23,11 +23,11 @@ use tidelog_core::{
     Verifier, ViewKeyring,
 };
 
-use super::ages::WINDOW;
 use super::contents::Contents;
 use super::lists::Predecessors;
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
+use crate::data::WINDOW;
 use crate::data::{Link, Number, Request, Signing, Tip, is_takeover};
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
