@@ -130,6 +130,10 @@ Written before the run. Gateways now keep to few lanes, [early tips](early-tips-
 
 A quarter of `iso-128` on one machine misses too, but its chunks are four times as large for the same batch, so it cannot say what limits the full size. `iso-128` needs 203 machines. The shards' machines are given up as `firms-128` and `drop-128` need fewer.
 
+## The fifth question for many machines
+
+Written before the run. The machines have been three to five times as robbed as those of release 0.3.0, so no table above says whether this version is slower than that release, or only its machines are. On the same machines, one after the other, which of the two does better in `drop-128`? And what have [the answer to a late chunk](early-tips-in-the-drop.md#a-chunk-that-came-too-late) and [fewer syncs](two-writes-of-the-witness.md) gained in `firms-128`? `liars-128` has not run at all on this version. These need 155 machines, and then 131.
+
 ## What stands in the way
 
 Only the median of a good day on even links is within twice the limit. No thread, disk or link of a typical machine was busy, so the next gains lie in how machines coordinate, in this order:
