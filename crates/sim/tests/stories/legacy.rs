@@ -1,6 +1,7 @@
 //! Unclean batches whose chunks an earlier program has released and deleted (rule H11).
 
 use tidelog_core::{Protocol, Slot, ValidatorId};
+use tidelog_protocol::wire::retrieval::Message;
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, EarlierRelease, Shape};
 use tidelog_store::Judged;
@@ -93,6 +94,24 @@ fn a_signer_that_begins_the_new_program_with_an_empty_disk_gets_its_verdicts_bac
     let (mut cluster, invalid) = upgraded(&HONEST, false);
     cluster.set_vote_only(2, true).replace_disk(2);
     assert!(cluster.retrieved(2) > invalid);
+}
+
+/// Only three signers are left with the verdicts, and nobody with a chunk of an invalid batch.
+#[test]
+fn a_signer_may_lose_its_disk_while_the_others_still_download_the_legacy_slots() {
+    let (mut cluster, invalid) = upgraded(&HONEST, false);
+    cluster.lose(|it| {
+        it.from.0 < 2 && it.envelope().is_some_and(|it| matches!(it.message, Message::Request(_)))
+    });
+    HONEST.into_iter().for_each(|id| _ = cluster.set_vote_only(id, true).start(id));
+    fill(&mut cluster, 5, 1000);
+    assert!(cluster.replace_disk(2).retrieved(2) > invalid);
+    assert!([0, 1].iter().all(|id| cluster.retrieved(*id) <= invalid && !cluster.is_restored(*id)));
+
+    cluster
+        .release()
+        .run_until("all to be restored", |it| HONEST.iter().all(|id| it.is_restored(*id)));
+    read_with_a_new_disk(cluster.replace_disk(3).replace_disk(4), 5);
 }
 
 /// Fewer than k chunks are left, and no more than f validators have heard of the release.

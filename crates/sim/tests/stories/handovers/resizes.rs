@@ -130,6 +130,21 @@ fn an_accepted_batch_that_is_coded_again_is_saved_once_and_kept_once() {
 }
 
 #[test]
+fn a_leaver_hands_on_its_batch_though_its_seat_has_been_added_again() {
+    let mut cluster = founded(Shape::of(5));
+    cluster.lose(|it| it.from.0 == 4 && it.offer().is_some());
+    let request = cluster.submit_any(4, 3000);
+    assert!(cluster.run_for(SECOND).outcome(request).accepted.is_some());
+
+    let mut terms = resize(cluster.kill(4), 4).draft();
+    cluster.resize(5, &mut terms).hand_over(0, &terms).release().start(4);
+    cluster.run_until("it to hand on", |it| it.show_handover(4).has_handed_on(4));
+    cluster.seat_newcomer(4, &terms).start(4);
+    cluster.run_until("it to be restored", |it| it.show_handover(4).is_restored(4));
+    assert_eq!(all_save(cluster.kill(1), [0, 4]).run_until_quiet().positions_of(request).len(), 1);
+}
+
+#[test]
 fn each_payment_counts_once_wherever_in_a_change_of_size_its_gateway_is_or_fails() {
     const KEYS: u32 = 20;
     for step in 1..KEYS {
