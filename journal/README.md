@@ -102,6 +102,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [cheaper-fingerprints](cheaper-fingerprints.md) | Small tables helped a voter only once they were built without large ones, and eight pages at once gave an owner nothing. A voter's time is elsewhere. |
 | [failover](failover.md) | A gateway stays at home within a window, moves only what it has not sent, and repeats only what is lost. |
 | [deleting-old-mechanisms](deleting-old-mechanisms.md) | Blocks bound the legacy slots. A simpler plain router collapsed on thin links, and was taken back. Pins and checkpoints stay. |
+| [testing-the-deletions](testing-the-deletions.md) | The simpler plain router lost 40% on thin links, and the former is back. Legacy slots lost nothing, and their proof is mended. |
 | [allocator](allocator.md) | mimalloc takes a fifth off the peak of memory. |
 
 ## Disks and networks
