@@ -98,6 +98,12 @@ impl Archived {
         }
     }
 
+    /// The keepers of which the copy has an archive. A shard's begins with its first upload.
+    fn copied_keepers(&self) -> Vec<usize> {
+        let has_archive = |node: &usize| self.cluster.path(&format!("copy/{node}/owner")).exists();
+        self.keepers.iter().copied().filter(has_archive).collect()
+    }
+
     /// Ends every process, and leaves nothing of them but a copy of the bucket.
     fn switch_off(&mut self) {
         self.gateway = None;
@@ -212,12 +218,12 @@ fn a_mirror_with_shards_proves_its_log_with_their_buckets_and_never_skips_one_th
     let last = position(archived.answers.last().unwrap()).to_string();
     until("the shards have copied their slots", || {
         archived.copy();
-        let offline = archived.serve(&archived.keepers);
+        let offline = archived.serve(&archived.copied_keepers());
         let read = archived.cluster.run(&["read", "--sealed", "--offline", &offline.via], b"");
         String::from_utf8_lossy(&read.stdout).contains(&last)
     });
     archived.switch_off();
-    archived.assert_proves_all(&archived.serve(&archived.keepers));
+    archived.assert_proves_all(&archived.serve(&archived.copied_keepers()));
 
     let (alone, period) = (archived.serve(&[MIRROR]), archived.period());
     let statement =
