@@ -7,9 +7,6 @@ use tidelog_core::{Batch, Digest, Envelope, OrderProof, PayerHeader, Slot, Term}
 
 use crate::rules::Age;
 
-/// The most batches that a writer has unanswered. Every copy relies on all others keeping to it.
-pub const WINDOW: usize = 32;
-
 /// A pending key's place in the order in which keys were taken.
 pub type Number = u64;
 

@@ -17,7 +17,7 @@ use super::network::Network;
 use super::parameters::*;
 use super::pool::Pool;
 use super::stream::Stream;
-use crate::data::WINDOW;
+use crate::window::WINDOW;
 
 /// The keys that a writer has in no batch.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidelog_core::{Beat, Block, PayerHeader, Timestamp};
 
-use crate::data::WINDOW;
+use crate::window::WINDOW;
 
 /// The most by which running time grows between two readings of the monotonic clock. A longer step
 /// is a pause of the process or a leap of that clock.

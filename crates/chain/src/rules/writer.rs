@@ -27,8 +27,8 @@ use super::contents::Contents;
 use super::lists::Predecessors;
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
-use crate::data::WINDOW;
 use crate::data::{Link, Number, Request, Signing, Tip, is_takeover};
+use crate::window::WINDOW;
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
 /// batch in one page, so none is made larger.

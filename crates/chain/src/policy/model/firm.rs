@@ -10,8 +10,8 @@ use tidelog_core::{Digest, PayerHeader, Room, SignedBatch, ValidatorId};
 
 use super::lane::Job;
 use super::*;
-use crate::data::WINDOW;
 use crate::policy::{Carriers, Network, Outstanding, Unsigned};
+use crate::window::WINDOW;
 
 /// What one firm brings.
 #[derive(Clone, Copy)]
