@@ -182,6 +182,7 @@ view change, a *led view* a leader view, and a *jump* a fast-forward. The [gloss
 | [simulator](simulator.md) | A scheduler that cheats, the bugs that it found, and the fork that it missed. |
 | [checking-the-time](checking-the-time.md) | The simulator holds each vote against the true time, and keeps old stored data under test without the old protocols. |
 | [first-fuzzing-runs](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
+| [tests-that-fail-now-and-then](tests-that-fail-now-and-then.md) | A loop on an overloaded machine found two races in the product. A gateway now reserves the room of each key before it takes it. |
 | [mutants](mutants.md) | 1,830 small faults, and the rules that no test guarded. Survivors are run and listed, not excluded. |
 | [checking-a-run](checking-a-run.md) | Sums of hashes check millions of transactions without keeping them. |
 | [checking-protocol-5](checking-protocol-5.md) | What a client can prove about the log's time, and how the lab judges late payments without a receipt for each. |
