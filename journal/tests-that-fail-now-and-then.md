@@ -53,3 +53,15 @@ these steps on a disk in memory. It fails within two seconds if either half of t
 Two writes still rest on the margin alone. A standby reads one batch of another gateway past its
 limit, and a cancellation stores the keys behind it in a list once more. Either can halt a folder of
 a few dozen megabytes, which then says 503 and loses nothing.
+
+## A seed that failed whenever histories shifted
+
+`no_receipt_takes_over_two_and_a_half_seconds_at_a_handover` is deterministic, but failed on two of
+three builds, with 5.8 s. The first guess was that pings lost across the epoch made peers count as
+behind. The trace showed a stall before the charter was even proposed. Three honest validators had
+been given false handover proofs by one liar, and ignored it. They could then not vouch for its
+batch, which the leader had proposed early. The leader withdrew, and the next leader was that liar.
+
+A false handover proof now bars only its sender's proofs and claims. The longest wait on seeds 0 to 4
+was 5.8, 1.7, 2.6, 1.7 and 1.5 s, and is now at most 1.8 s on seeds 0 to 7. A liar can still spoil an
+early tip and then fail as the next leader by other means, which stops saving for about 4 s.

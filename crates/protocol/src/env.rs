@@ -12,7 +12,7 @@ use crate::spare_batches::Loads;
 
 /// How long a peer is ignored after it sent something that no honest validator sends. This bounds
 /// the processor time that false signatures can cost. It ends, because the fault may be repaired.
-const IGNORE_FOR: Duration = Duration::from_secs(20);
+pub(crate) const IGNORE_FOR: Duration = Duration::from_secs(20);
 
 pub(crate) struct Env {
     pub me: ValidatorId,

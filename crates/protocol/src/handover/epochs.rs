@@ -12,6 +12,7 @@ use tidelog_core::{
 
 use crate::backoff::Backoff;
 use crate::context::Context;
+use crate::env::IGNORE_FOR;
 use crate::wire::{HandoverMessage, Key, Record};
 
 const TELL_AGAIN: Duration = Duration::from_millis(500);
@@ -29,6 +30,8 @@ pub(crate) struct Epochs {
     /// approved. Each has the approval of k honest operators in this epoch, so liars can add none.
     charters: BTreeMap<Digest, (Arc<ApprovedCharter>, Arc<Charter>)>,
     refused: BTreeSet<Digest>,
+    /// Until when it takes no proof from each peer that has sent a false one.
+    forgers: BTreeMap<ValidatorId, Duration>,
     /// When it last stored a charter that gives its seat to another node.
     given_notice: Option<Duration>,
     /// Until when its seat is expected to get another key, or has just got one.
@@ -60,7 +63,7 @@ impl Epochs {
 
     fn begin(cx: &mut Context, keys: Arc<dyn Keychain>, present: Epoch) -> Self {
         cx.enter(&present);
-        let (next, charters, refused, given_notice, unsteady_until) = Default::default();
+        let (next, charters, refused, forgers, given_notice, unsteady_until) = Default::default();
         let unheard = cx.thresholds().validators().filter(|peer| *peer != cx.me()).collect();
         let tell_again = Backoff::at_once(cx.now(), TELL_AGAIN);
         Self {
@@ -69,6 +72,7 @@ impl Epochs {
             next,
             charters,
             refused,
+            forgers,
             given_notice,
             unsteady_until,
             unheard,
@@ -147,6 +151,21 @@ impl Epochs {
             self.next = Some(self.present.next(&*self.keys, handover, Arc::new(charter)));
         }
         Ok(())
+    }
+
+    /// Takes a proof from a `peer`. A false one costs that only its say about handovers. Few validators
+    /// see it, and if those ignored the peer, they could not vouch for batches that a leader has
+    /// proposed early (rule V5). A view would then fail just before the handover's own pause.
+    pub fn on_proof_from(&mut self, now: Duration, peer: ValidatorId, handover: Arc<Handover>) {
+        if !self.is_forger(now, peer) && self.on_proof(handover).is_err() {
+            tracing::warn!(%peer, "a validator has sent a false handover proof");
+            self.forgers.insert(peer, now + IGNORE_FOR);
+        }
+    }
+
+    /// Whether `peer` has lately sent a false proof.
+    pub fn is_forger(&self, now: Duration, peer: ValidatorId) -> bool {
+        self.forgers.get(&peer).is_some_and(|until| now < *until)
     }
 
     /// Gives `peer` what has ended `epoch`.

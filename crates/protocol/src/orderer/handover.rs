@@ -60,14 +60,12 @@ impl Orderer {
             }
             HandoverMessage::Signature(signature) => ending.on_signature(from, signature),
             HandoverMessage::WantProof(epoch) => epochs.serve(cx, from, epoch),
-            HandoverMessage::Proof(handover) => {
-                if epochs.on_proof(handover).is_err() {
-                    cx.env.ignore(from, "a false handover proof");
-                }
-            }
+            HandoverMessage::Proof(handover) => epochs.on_proof_from(cx.now(), from, handover),
             HandoverMessage::Entered(epoch) if epoch > cx.epoch() => {
                 let is_close = ending.charter().is_some_and(|it| epochs.charter(&it).is_some());
-                policy.on_later_epoch(&cx.env, from, is_close);
+                if !epochs.is_forger(cx.now(), from) {
+                    policy.on_later_epoch(&cx.env, from, is_close);
+                }
             }
             HandoverMessage::Entered(epoch) if epoch < cx.epoch() => {
                 if cx.admits(from, 1) {
