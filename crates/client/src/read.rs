@@ -254,10 +254,12 @@ impl Reader {
         if let Some(slot) = fallbacks(&self.validators, |it| it.take_probe(from)).flatten() {
             self.probe_signers(slot);
         }
-        let outcome = timeout(END_CHECK, self.receive()).await.or_else(|elapsed| {
-            let race = self.race.as_ref().filter(|_| self.read.follow);
-            race.and_then(|it| it.unserved_for(UNSERVED)).map(Err).ok_or(elapsed)
-        });
+        // This comes before the wait, which a caller with a short timeout always cancels.
+        let race = self.race.as_ref().filter(|_| self.read.follow);
+        let outcome = match race.and_then(|it| it.unserved_for(UNSERVED)) {
+            Some(error) => Ok(Err(error)),
+            None => timeout(END_CHECK, self.receive()).await,
+        };
         let waited = self.fallback.replace(Duration::ZERO).unwrap_or_default() + began.elapsed();
         match outcome {
             Ok(Ok(Some(page))) => {
