@@ -130,15 +130,71 @@ Written before the run. Gateways now keep to few lanes, [early tips](early-tips-
 
 A quarter of `iso-128` on one machine misses too, but its chunks are four times as large for the same batch, so it cannot say what limits the full size. `iso-128` needs 203 machines. The shards' machines are given up as `firms-128` and `drop-128` need fewer.
 
+### The answer, with few lanes and the rules on overload
+
+These are one run each, of `drop-128` whole, and of `firms-128` and `iso-128` cut to 45 s. Other tenants took 15 to 16% of the median machine's processors, and up to 66%. No answer was wrong, but in `iso-128` only a tenth of the receipts were compared with the log, since the reading after the load was cut to 25 s.
+
+| | `firms-128`, 10 to 44 s | `drop-128`, 10 to 29 s | `drop-128`, 40 to 89 s | `iso-128`, 24 to 44 s |
+| --- | --- | --- | --- | --- |
+| **until saved** | **836 / 1,336** | **768 / 1,200** | **1,056 / 1,656** | **2,400 / 18,688** |
+| the limit | 325 / 452 | 346 / 460 | 346 / 460 | 348 / 465 |
+| first offer until half of the machines have voted | 232 / 393 | 242 / 363 | 235 / 343 | 377 / 1,121 |
+| until the last has | 601 / 1,205 | 613 / 1,074 | 644 / 1,433 | 1,034 / 5,882 |
+| first offer until half of the machines have the block | 624 / 980 | 576 / 730 | 837 / 1,203 | 1,705 / 3,512 |
+| until the last has | 766 / 1,423 | 735 / 998 | 1,088 / 1,644 | 4,261 / 7,651 |
+| the block until two mirrors have its contents | 83 / 193 | 4,647 / 6,395 | 3,296 / 4,770 | 11,716 / 13,107 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 56%, 77% | 58%, 79% | 56%, 74% | 69%, 85% |
+| the uplink in use | 13%, 40% | 9%, 30% | 26%, 71% | 45%, 84% |
+
+- **The drop no longer has its long tail.** The longest wait was 5.3 s, where it had been 25, and only one leader failed. From 10 s on, the p99 was 2,303 ms. Its first six seconds decide that, and [the spare voters](early-tips-in-the-drop.md#spare-voters-among-the-thin) came from this trace.
+- **`iso-128` now saves its whole load,** and was working off the backlog of its first seconds at 158,000 a second. But some firms stayed 10 to 20 s behind, and [the mirrors fell ever further behind](payees-that-keep-up.md).
+- **The machines' virtual network is near its own limit in `iso-128`.** Its tunnel took 55% of a core at the median and up to 86%. The unsharded mirrors of `drop-128` got at most about 600 Mbps, for a log that needs 510. We infer that the tunnel is their limit too.
+
 ## The fifth question for many machines
 
 Written before the run. The machines have been three to five times as robbed as those of release 0.3.0, so no table above says whether this version is slower than that release, or only its machines are. On the same machines, one after the other, which of the two does better in `drop-128`? And what have [the answer to a late chunk](early-tips-in-the-drop.md#a-chunk-that-came-too-late) and [fewer syncs](two-writes-of-the-witness.md) gained in `firms-128`? `liars-128` has not run at all on this version. These need 155 machines, and then 131.
 
+### The answer, for 3967ee78
+
+These are one run each, on the same machines within ten minutes, of which other tenants took 9 to 12% at the median and up to 67%. No answer was wrong.
+
+| `drop-128`, whole | c7995528, in the clear | this version, sealed | target |
+| --- | --- | --- | --- |
+| the median over the whole run, ms | 891 | **791** | |
+| the p99 from 10 s on | 2,079 | **1,903** | 1,500 |
+| the longest wait | **4,374** | 5,694 | 4,000 |
+| the worst thin firm's p99, 40 to 90 s | **1,727** | 2,031 | 2,000 |
+| the payee's p99 | 2,591 | **2,463** | 2,500 |
+| payments that went into the log twice, and count once | 102,776 | **27,947** | |
+| stolen from the median machine | 9.5% | 12.1% | |
+
+**So most of what had looked like a regression was the machines.** The release that had a median of 715 ms on quieter ones has 891 here. This version is about a tenth faster for most payments, although its chunks are 22% larger. It is slower for the firms whose own links fall. One pair of runs cannot show a difference of a tenth for certain.
+
+| | `firms-128`, 10 to 44 s | `drop-128`, 10 to 29 s | `drop-128`, 40 to 89 s |
+| --- | --- | --- | --- |
+| **until saved** | **724 / 1,272** | **632 / 924** | **892 / 1,440** |
+| the limit | 327 / 453 | 345 / 455 | 345 / 455 |
+| first offer until half of the machines have voted | 226 / 334 | 224 / 289 | 219 / 292 |
+| until 90% have | 304 / 474 | 354 / 414 | 359 / 431 |
+| until the last has | 607 / 1,111 | 537 / 971 | 608 / 1,692 |
+| first offer until half of the machines have the block | 536 / 884 | 468 / 608 | 697 / 985 |
+| until 90% have | 570 / 929 | 492 / 639 | 728 / 1,015 |
+| until the last has | 653 / 1,084 | 641 / 973 | 941 / 1,956 |
+| the block until two mirrors have its contents | 70 / 253 | 61 / 151 | 71 / 186 |
+| until all three have | 146 / 1,617 | 23,239 / 35,904 | 50,125 / 52,705 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 52%, 68% | 50%, 72% | 52%, 72% |
+| cores waiting for the disk | 5%, 6% | 5%, 6% | 5%, 6% |
+| the uplink in use | 13%, 39% | 11%, 29% | 22%, 51% |
+| the downlink in use | 14%, 42% | 8%, 10% | 10%, 68% |
+
+One mirror fell 50 s behind in the drop, which is not traced, and the payee was no longer held by it. In `firms-128` the payee's p99 was 3,983 ms, against 1,647 in the run before, and that is not traced either.
+
+**`liars-128` has no result.** We gave it 230 s, and the lab had written no record by then. The file has 120 s of load and allows 120 more to settle, so that limit was too short to tell a slow end from a stall.
+
 ## What stands in the way
 
-Only the median of a good day on even links is within twice the limit. No thread, disk or link of a typical machine was busy, so the next gains lie in how machines coordinate, in this order:
+No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
 
-1. A validator that is behind must not fill its own link by asking.
-2. The time from a certificate to its block, which is 240 ms on a good day, 530 in the drop, and over 1,300 with payments of 2 KB.
-3. Gateways that use more lanes than their load needs.
-4. A payee that stays behind although two mirrors are current.
+1. The drop's first seconds. The leader's view takes 1.2 s to fail, and a firm whose own link falls waits 4 to 6 s.
+2. With payments of 2 KB, mirrors that keep only half of what their shards' links could carry, and uplinks that overflow.
+3. The 190 ms of a good day that lie outside the way from the first offer to the block, and the 70 ms by which early tips stretch the lock round on robbed machines.
