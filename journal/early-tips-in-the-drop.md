@@ -79,6 +79,21 @@ The new timing made the story `liars_that_give_a_leader_no_votes_are_not_handed_
 
 Without relays, a certificate's median wait fell from 480 to 840 ms to 480 to 640.
 
+## All changes together, on one machine
+
+19e50f52 and deb030e0 ran in turn on 32 cores, three times each, with both scenarios whole. The later build has all of this page, and also the new choice of lanes, the rules on overload and fewer syncs. A bold figure misses its bound.
+
+| ms | 19e50f52 | deb030e0 |
+| --- | --- | --- |
+| `drop-32`, the median | 711, 723, 715 | 627, 615, 639 |
+| its p99 from 10 s on | 1,991, **2,591**, **2,511** | 1,631, 1,655, **2,079** |
+| its p99 from 10 s into the drop | **1,751**, **2,735**, **2,655** | 1,415, 1,039, **2,175** |
+| stolen meanwhile | 0 to 1% | 5%, 3%, 6% |
+| `one-account-24`, the p99 of its load "many" | 1,159, 1,167, 1,463 | **1,631**, 1,367, 1,455 |
+| the p99 of its load "large" | 767, 779, 791 | 1,327, 1,135, 1,087 |
+
+So the drop still fails one run in three. **One large account has become slower,** with almost nothing stolen, and that is not traced. The new choice of lanes is the first suspect, since the scenario missed its bound when that alone had landed.
+
 ## Not built
 
 | idea | why not |

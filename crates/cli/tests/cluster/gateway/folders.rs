@@ -53,7 +53,8 @@ async fn whatever_is_lost_or_damaged_is_mended_from_the_log_and_stray_files_stop
             let folder = format!("{number} {is_lost}");
             copy_folder(&cluster, "outbox", &folder);
             for part in ["", "journal", "links", "batches", "keys"] {
-                fs::create_dir(cluster.path(&format!("{folder}/{part}/@eaDir"))).unwrap();
+                // The index is written in the background, so the kill may have come before its folder.
+                fs::create_dir_all(cluster.path(&format!("{folder}/{part}/@eaDir"))).unwrap();
                 fs::write(cluster.path(&format!("{folder}/{part}/.DS_Store")), "stray").unwrap();
             }
             let path = cluster.path(&format!("{folder}/{file}"));
