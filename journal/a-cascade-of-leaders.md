@@ -12,7 +12,7 @@ smaller share afterwards, each repaired as TCP would. Its traces showed four thi
 3. A thin validator could take 2 s to hear q complaints, and no view can change without one of them.
 4. After a view change all open instances were proposed at once, with the same cut, and stayed in a bunch.
 
-[V2](../docs/protocol.md#leader-views) now leaves the last fit leader only by refusing, skips a leader that says it is thin, and lets f + 1 who
+[V2](../docs/internals/protocol.md#leader-views) now leaves the last fit leader only by refusing, skips a leader that says it is thin, and lets f + 1 who
 uphold a complaint stand for q. Later views are paced like the first. View changes go to the next leader alone. The bound on liars is still 5T + R.
 
 | model: loss at first, and later | efd6bc1: wait for a block, asynchronous blocks | 29cbfc0 |

@@ -5,7 +5,7 @@ for the lab. The load is light, 3,000 tx/s, but a batch costs every validator a 
 however small it is. Short of processors, the lanes went on sealing their 200 batches a second, and
 agreement never caught up.
 
-The fix is in `lane/cadence.rs`, rule D4 of [the protocol](../docs/protocol.md). The time between two
+The fix is in `lane/cadence.rs`, rule D4 of [the protocol](../docs/internals/protocol.md). The time between two
 batches grows with round trips beyond 400 ms, and by whatever the oldest unordered batch has waited
 beyond 2.5 s. The same commit made the wait for a leader grow faster with n, so the two are measured
 together. **With disks in memory that ended the collapse, but passed only one run of two. On a real disk,

@@ -55,7 +55,7 @@ much for it, and it says so. In whole runs on a saturated machine its latest tur
   Reno before `connect` got CUBIC that way, and one that chose it afterwards got Reno. The report warns of it.
 - *The model sent a lost packet again after one round trip,* even if nothing followed it. With 2% loss, the
   p99 of lone messages was 150 ms, and 374 ms in the kernel. It now waits for a timeout, and has 350 ms.
-  [The lab's guide](../docs/lab.md#which-to-believe) lists the differences that remain.
+  [The lab's guide](../docs/internals/lab.md#which-to-believe) lists the differences that remain.
 
 ## Caps on real machines
 

@@ -20,7 +20,7 @@ Each of the first nine had a failing test before it had a fix. The stories of 1 
 | 7 | **stop retrieval**: 0 of 160 slots in 20 s at n = 16, against all in 4 s | a queue was what a third of the *recent* echoes showed, and liars are always recent | R5 |
 | 8 | keep a small batch from being retrieved, and so all after it | a false whole batch, sent in place of a chunk, threw away the chunks gathered so far | only who was asked for a whole batch may give one |
 | 9 | hold about 10 MB each in send queues at n = 128, by the limits | each queue had a bound, and their sum had none | past 64 MB in all, long queues are reset (M4) |
-| 10 | (a disk) panic a start | a stored block's decision was believed | found by [fuzzing](../docs/testing.md#fuzzing), which is its only test |
+| 10 | (a disk) panic a start | a stored block's decision was believed | found by [fuzzing](../docs/internals/testing.md#fuzzing), which is its only test |
 
 **The fork** needed three shortcuts, each sound alone. Voters do not check a tip that is below their
 ordered one, since no block will take it (A2). A validator that is behind gathers headers for later

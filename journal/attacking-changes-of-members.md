@@ -3,7 +3,7 @@
 **An independent review lost no data, and saw no fork and no payment that counted twice. But the runbook for a leaked key could put a leaked key in force, a restarted client could trust retired keys again, and a former key could hinder its successor.**
 
 [The handover's rules](attacking-the-handover.md) had been attacked in the simulator. This review took what that does not run: the node's tasks, calls, key files, commands and clients.
-Its clusters had four real processes on loopback, with three gateways, payees and exporters at a few hundred payments a second. The judge of [the promises](../docs/promises.md) checked the answers.
+Its clusters had four real processes on loopback, with three gateways, payees and exporters at a few hundred payments a second. The judge of [the promises](../docs/internals/promises.md) checked the answers.
 The machine was too busy for timing. Reading found most of the faults, and faults under load only one.
 
 ## Mended

@@ -15,7 +15,7 @@ Shrink ten seats to seven, and replace one of them before the others have restor
 | **`approve` waits until its own validator owes nothing.** | Chosen. It is as strong as withholding the vote, changes no message, and refuses with a reason. New keys never wait, since restoring can take days. |
 | **Every leaver waits for enough seats without any f′ of them.** | Chosen too. This alone keeps the bytes through any series of charters. A liar can delay it, but only until it is replaced. |
 
-No rule can be both safe and beyond delay, by the first row's arithmetic. Lemmas 35 and 36 of [the proofs](../docs/proofs.md#another-number-of-seats) have the rest.
+No rule can be both safe and beyond delay, by the first row's arithmetic. Lemmas 35 and 36 of [the proofs](../docs/internals/proofs.md#another-number-of-seats) have the rest.
 
 A removed seat's holder used to count the seats itself. It knows only the members of the epoch that it left at, so it waited for ever if one that it needed was replaced. Members now count, and it believes f + 1 of them.
 

@@ -45,7 +45,7 @@ Those batches did not count, and no marker was found on a disk. But validators a
 | A barrier before each request | It leaves no gap, but doubles the wait, and lets a gRPC stream send one message for each save. |
 | **A lease of 5 s, renewed by a barrier each second while requests come** | Chosen. Only a gateway that holds a view key and knows of no parties asks for it. |
 
-The first version of the lease also held up retries of settled keys, which need no validator. An upgrade test found that. The gap that remains is in [sealing.md](../docs/sealing.md#what-every-member-still-sees).
+The first version of the lease also held up retries of settled keys, which need no validator. An upgrade test found that. The gap that remains is in [sealing.md](../docs/internals/sealing.md#what-every-member-still-sees).
 
 ### A half-copied key file stopped payments whose keys were in memory
 

@@ -73,7 +73,7 @@ Our latencies at 16 are over the whole run.
 too kind. The model saved a fifth more in the drop than the review's machines. At 16 it saved 23 and 35% more
 than the two runs on the kernel, with a half to a third of the reconnects. And it does not show download
 crowding a slow link at all: that took 23 to 37% of the slow downlinks in the kernel's runs with short queues,
-and 15% in the model's. [The lab's guide](../docs/lab.md#which-to-believe) lists the likely causes, which we did not
+and 15% in the model's. [The lab's guide](../docs/internals/lab.md#which-to-believe) lists the likely causes, which we did not
 separate. **So a pass at 128 in the model is not enough.** Confirm it with kernel links at 16, and on real links.
 
 One error goes the other way. The links were over 50 ms late in 14% of the machines' seconds of

@@ -73,7 +73,7 @@ mark itself or the machine as a bottleneck.
 | `swinging-16` | held | 12,039,025 | 89% | 10 of 16 | 46 s |
 
 Two checks were thinner than the rest. In `swinging-16` the lab could match only 89% of the receipts
-against the log, and 70% after settling; [a long log is audited by sample](../docs/lab.md#promises).
+against the log, and 70% after settling; [a long log is audited by sample](../docs/internals/lab.md#promises).
 And in the last four rows, `no_stale_reads` rests on ten answers or fewer.
 
 ## A reading of the figures

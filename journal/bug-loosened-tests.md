@@ -21,7 +21,7 @@ A bound was raised, a case deleted or an attack held back, where the system shou
 | four cases of shallow uplinks, and one seed for all tests of pacing | back, and [more seeds](bug-estimate-above-the-link.md) are tried. Those that fail are [known issues](../KNOWN-ISSUES.md). |
 | the lab's payers fetched a head early | they no longer do, and `thin-payee-16` [misses in some runs](topics.md#a-reader-on-5-mbps) |
 | random histories at n = 128 | back, among the very long tests |
-| the lab's model lets small messages go first | **unchanged,** since one of the lab's own tests fails without that. [Its page](../docs/lab.md#links-in-user-space) now says so. |
+| the lab's model lets small messages go first | **unchanged,** since one of the lab's own tests fails without that. [Its page](../docs/internals/lab.md#links-in-user-space) now says so. |
 
 ## Test
 

@@ -11,7 +11,7 @@ sync, and lost every answer with its connection.
 
 ## Fix
 
-A second family of histories, `--ailing`, has [all of that](../docs/testing.md#seeds), in bouts, since the faults do harm only together.
+A second family of histories, `--ailing`, has [all of that](../docs/internals/testing.md#seeds), in bouts, since the faults do harm only together.
 A liar that is caught is asked last, so two new lies are hard to catch. We put each old fault back by itself:
 
 | the fault | seeds that failed of it |

@@ -53,4 +53,4 @@ But they also failed in such a run that kept 16 seats, and in the simulator a gr
 - A signed batch that is in flight dies, and costs its gateway one takeover.
 - Every validator makes a pass over its archive.
 
-The rule is H12 in [the protocol](../docs/protocol.md#epochs), and the argument is Lemma 35 in [the proofs](../docs/proofs.md#another-number-of-seats).
+The rule is H12 in [the protocol](../docs/internals/protocol.md#epochs), and the argument is Lemma 35 in [the proofs](../docs/internals/proofs.md#another-number-of-seats).

@@ -1,7 +1,7 @@
 # Checking protocol 5 from outside
 
 Protocol 5 makes promises about real time, and the judge of `checks/promises` had only a record in seconds since its start.
-Its side of the new formats was written from docs/protocol.md, and every hash agreed with the product's at the first run.
+Its side of the new formats was written from docs/internals/protocol.md, and every hash agreed with the product's at the first run.
 
 ## What a client can prove about time
 

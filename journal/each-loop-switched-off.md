@@ -1,7 +1,7 @@
 # Each feedback loop, switched off
 
 **The problem.** Each loop that steers the system is one more thing to understand, and to go wrong. So each needs a case that gets worse without it.
-This page has those cases, or says that we have none. [The manual](../docs/tuning.md) lists today's loops, and [loops-that-stay](loops-that-stay.md) has an attempt in the simulator.
+This page has those cases, or says that we have none. [The manual](../docs/internals/tuning.md) lists today's loops, and [loops-that-stay](loops-that-stay.md) has an attempt in the simulator.
 
 Rows that link to a page were added later, and have that page's figures. The scenarios of the others are in [scenarios/ablation](../scenarios/ablation), and the names in brackets are
 off switches that the product does not have. Their patch applied at b13d757, and is in the history of `checks/ablation`. Figures are **single runs**, or two where two are given, with kernel links and

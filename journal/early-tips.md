@@ -20,7 +20,7 @@ about 300 ms and commit votes 200, where idle links take 130 for each. The lead 
 ## Why it is safe, and what it risks
 
 A voter has always vouched for a batch by its own chunk (L5), and has never trusted the proposer to have a certificate. So
-[V5](../docs/protocol.md#leader-views) changes only what an honest leader dares. The risk is to speed: one batch whose chunks
+[V5](../docs/internals/protocol.md#leader-views) changes only what an honest leader dares. The risk is to speed: one batch whose chunks
 never come spoils the whole cut, and the leader must withdraw, which costs a view.
 
 ## Wrong guesses

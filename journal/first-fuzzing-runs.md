@@ -1,6 +1,6 @@
 # The first runs of each fuzz target
 
-[The manual](../docs/testing.md#fuzzing) says what each target bends, and what must hold.
+[The manual](../docs/internals/testing.md#fuzzing) says what each target bends, and what must hold.
 
 | target | runs | seconds |
 | --- | --- | --- |

@@ -37,7 +37,7 @@ With the links shared as in 1aec2a4, and liars that also forge the mesh's stamps
 
 A run of `false-reports-16` cut to 35 s missed the last bound, with 5.86 s. Serving downloads took 75 Mbps of the mean uplink there.
 
-**The design** is V1 to V4 of [the specification](../docs/protocol.md#leader-views), which also has the bound.
+**The design** is V1 to V4 of [the specification](../docs/internals/protocol.md#leader-views), which also has the bound.
 
 ## A leader that stays, or rotation
 

@@ -3,7 +3,7 @@
 **The problem.** A bank's applications pay through `tidelog gateway`, and no figure of ours had gone through it. What the lab called
 gateways were clients of the library. An independent review ran the real one under load, and found that one hung validator stopped it for minutes.
 
-Now a load with `via = "gateway"` starts a gateway process for each client, and the lab plays the application ([how](../docs/lab.md#gateways)).
+Now a load with `via = "gateway"` starts a gateway process for each client, and the lab plays the application ([how](../docs/internals/lab.md#gateways)).
 
 ## Checking what an application cannot see
 

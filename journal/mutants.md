@@ -2,7 +2,7 @@
 
 An independent review of 0.1 broke ten safety rules by hand, and the seeds noticed two. Hand-made
 mutations test only the rules that somebody thought of, so cargo-mutants was run over all that verifies or
-guards: 1,830 mutants. [testing.md](../docs/testing.md#mutants) has the score.
+guards: 1,830 mutants. [testing.md](../docs/internals/testing.md#mutants) has the score.
 
 **What it found** was no bug, but rules that nothing guarded. Each of these passed the protocol's own
 tests, every story and 300 seeds:

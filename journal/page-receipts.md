@@ -11,7 +11,7 @@ transactions in that batch. So validators had a bandwidth budget for them, and c
 receipts, which need f + 1 validators to have downloaded the batch. On the customer's links that can take minutes.
 And a payer could prove a payment quickly only by handing over a whole batch.
 
-[docs/page-receipts.md](../docs/page-receipts.md) explains the alternative, and proves it sound.
+[docs/internals/page-receipts.md](../docs/internals/page-receipts.md) explains the alternative, and proves it sound.
 
 ## Measured
 

@@ -33,7 +33,7 @@ the Merkle root of the waiting readers' challenges. One barrier then serves them
 that it is younger than its request.
 
 Three stories fail if the rule is weakened, one for each of the first and last rows above and one for the
-nonce: [testing.md](../docs/testing.md) lists them under O6.
+nonce: [testing.md](../docs/internals/testing.md) lists them under O6.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # The tests and promises of 190bdfcc that 0.3.0 replaced
 
 A redesign deletes tests along with their code, and could so drop a guarantee unnoticed. Before the release we compared the names of all Rust and Python tests at both commits, found the commit that removed each, and looked for its successor.
-We compared the rows of [the promises](../docs/promises.md) too. None was deleted, C1 to C5 are unchanged, and [the changelog](../CHANGELOG.md#promises-that-were-replaced) has each changed row before and after.
+We compared the rows of [the promises](../docs/internals/promises.md) too. None was deleted, C1 to C5 are unchanged, and [the changelog](../CHANGELOG.md#promises-that-were-replaced) has each changed row before and after.
 
 | of 1,902 tests | |
 | --- | --- |

@@ -202,7 +202,7 @@ as a mean over one validator a machine. A write to a socket is at least one pack
 blocks grow with n, and at 256 that alone takes the p99 past 2.5 s. Next is retrieval: a chunk shrinks with n and its
 Merkle path grows, so reading a 60 Mbps log takes 98 Mbps at 256. After that, by arithmetic, an asynchronous view: its n
 runners would cost each of 1,000 validators over 2 s of processor time. 1,000 validators have run only in
-[the simulator](../docs/testing.md).
+[the simulator](../docs/internals/testing.md).
 
 ## The round before the last
 

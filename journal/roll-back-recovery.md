@@ -41,7 +41,7 @@ is part of the cluster's identity.
 Three more rules each close a hole in this.
 
 - A peer that is short of its own horizon does not answer, since it may have forgotten a block that it acked.
-  With that, any number may recover at once: [Lemma 4](../docs/proofs.md#recovery-forgets-no-vote-that-matters).
+  With that, any number may recover at once: [Lemma 4](../docs/internals/proofs.md#recovery-forgets-no-vote-that-matters).
 - "Recovering" and the horizon are durable (K3), or a second restart would find nothing wrong.
 - The validator seals empty batches until the cluster is past its horizon. An idle cluster would otherwise
   collect abstainers, one for each replaced disk, and halt at the next transaction.

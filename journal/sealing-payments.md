@@ -5,7 +5,7 @@
 Tried as a joining bank would try it, the log showed a third firm's gateway every customer's name, account and amount, and one receipt held six other banks' payments.
 Payments had to become readable only by their payers and payees, at 100,000 a second through one gateway, with each idempotency key still counting once.
 
-[docs/sealing.md](../docs/sealing.md) has the construction that the design arrived at. This page is about building its writing side, and what that costs.
+[docs/internals/sealing.md](../docs/internals/sealing.md) has the construction that the design arrived at. This page is about building its writing side, and what that costs.
 
 ## What it costs
 

@@ -1,7 +1,7 @@
 # What writing the proofs found
 
 Release 0.1 argued its liveness in four lines, and had passed 100,000 random histories. When the
-argument was written out as lemmas ([proofs.md](../docs/proofs.md)), three steps did not go
+argument was written out as lemmas ([proofs.md](../docs/internals/proofs.md)), three steps did not go
 through. Each became a story that failed, in `crates/sim/tests/stories/liveness.rs`. None of them could give
 a wrong answer. All of them could keep a transaction out of the log for good.
 

@@ -1,4 +1,4 @@
-"""Holds real Tidelog processes to every row of docs/promises.md. README.md is the map."""
+"""Holds real Tidelog processes to every row of docs/internals/promises.md. README.md is the map."""
 
 from pathlib import Path
 

@@ -1,4 +1,4 @@
-"""Checks the promises of docs/promises.md, and prints HELD, BROKEN or UNTESTED for each row.
+"""Checks the promises of docs/internals/promises.md, and prints HELD, BROKEN or UNTESTED for each row.
 
 It exits with 1 if a row is broken, and with 2 if none is but the check could not finish.
 """

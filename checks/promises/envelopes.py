@@ -1,4 +1,4 @@
-"""Envelopes and batches, written afresh from rules X14, F3 and P1 of docs/protocol.md.
+"""Envelopes and batches, written afresh from rules X14, F3 and P1 of docs/internals/protocol.md.
 
 The Python package has them too. The judge does not use those, so that it can disagree with them.
 `sealing.py` opens the sealed ones first. No client of the check sends a deadline before protocol 5.

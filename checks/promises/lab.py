@@ -1,4 +1,4 @@
-"""The rows about speed and lag, by the lab's scenarios for one machine (docs/lab.md).
+"""The rows about speed and lag, by the lab's scenarios for one machine (docs/internals/lab.md).
 
 Each file has its own seed and its own limits. They stand for the rows at 16 validators.
 """

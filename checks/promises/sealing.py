@@ -1,4 +1,4 @@
-"""Opens sealed envelopes, written afresh from rule Y3 of docs/protocol.md.
+"""Opens sealed envelopes, written afresh from rule Y3 of docs/internals/protocol.md.
 
 No topic of the check has an owner, so a payment's one reader is its payer.
 """

@@ -1,4 +1,4 @@
-"""The rules about agreed time, written afresh from rules T1 to T8 of docs/protocol.md.
+"""The rules about agreed time, written afresh from rules T1 to T8 of docs/internals/protocol.md.
 
 A time is a number of milliseconds since 1970, and 0 stands for none.
 """

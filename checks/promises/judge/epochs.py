@@ -1,4 +1,4 @@
-"""Follows handover proofs, written afresh from rules H1 and H5 of docs/protocol.md."""
+"""Follows handover proofs, written afresh from rules H1 and H5 of docs/internals/protocol.md."""
 
 from base64 import b64decode
 from io import BytesIO

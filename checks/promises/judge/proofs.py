@@ -1,4 +1,4 @@
-"""Verifies receipts, and finds the batches that count, by docs/protocol.md: F1 to F11 and X2 to X5.
+"""Verifies receipts, and finds the batches that count, by docs/internals/protocol.md: F1 to F11 and X2 to X5.
 
 It uses no code of the product, so that it can disagree with it. A receipt's pages or whole batch are left
 to `tidelog verify` and to the final log.

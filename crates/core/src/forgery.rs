@@ -1,4 +1,4 @@
-//! The attack that the bound in docs/page-receipts.md allows, run against points of 8 bits.
+//! The attack that the bound in docs/internals/page-receipts.md allows, run against points of 8 bits.
 //!
 //! The liar commits to a forged page and to honest validators' chunks that are no codeword. It then
 //! learns the point, and looks for k voters whose chunks decode to a page with the forged one's

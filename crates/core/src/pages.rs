@@ -5,7 +5,7 @@
 //! prove nothing, since a liar can commit to chunks that decode to other bytes. So the proof also has
 //! the fingerprints of the other data pages, from which the verifier sees that `prints` is over a
 //! codeword with the opened pages in it. Voters have checked their own chunks against `prints`, and so
-//! every reader will decode these very pages. docs/page-receipts.md has the proof.
+//! every reader will decode these very pages. docs/internals/page-receipts.md has the proof.
 //!
 //! Nothing is sent that the verifier knows: no sizes, no padding, and not the transactions themselves.
 

@@ -1,6 +1,6 @@
 //! A scenario: a cluster, its links, the load, what goes wrong, and what must hold.
 //!
-//! `docs/lab.md` specifies the file. Reading it settles everything that is random or repeated:
+//! `docs/internals/lab.md` specifies the file. Reading it settles everything that is random or repeated:
 //! sets of nodes become lists and events become [`Episode`]s. The result depends on the file and
 //! its traces alone, so machines that never talk to each other still act out the same run.
 //!

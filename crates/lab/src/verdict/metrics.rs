@@ -1,4 +1,4 @@
-//! Every metric, over any window of whole seconds. `docs/lab.md` defines them.
+//! Every metric, over any window of whole seconds. `docs/internals/lab.md` defines them.
 
 use std::collections::BTreeSet;
 

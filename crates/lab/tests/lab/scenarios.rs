@@ -49,7 +49,7 @@ fn every_public_scenario_is_accepted() {
 
 #[test]
 fn the_example_in_the_manual_is_accepted() {
-    let manual = fs::read_to_string("../../docs/lab.md").unwrap();
+    let manual = fs::read_to_string("../../docs/internals/lab.md").unwrap();
     let example = manual.split("```toml").nth(1).unwrap().split("```").next().unwrap();
     assert_eq!(Scenario::parse(example, Path::new("lab.md")).unwrap().episodes.len(), 1);
 }

@@ -1,4 +1,4 @@
-//! Sharing one link between votes, chunks and downloads (rules B1 to B5 of `docs/protocol.md`).
+//! Sharing one link between votes, chunks and downloads (rules B1 to B5 of `docs/internals/protocol.md`).
 //!
 //! A member's link is one queue in each direction, which knows nothing of priorities. A vote is
 //! quick only if that queue is short, so the validator must send, and let others send to it, a

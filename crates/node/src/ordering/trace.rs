@@ -1,6 +1,6 @@
 //! A line of the log for each step of ordering, from which a slow run can be put together afterwards.
 //!
-//! `TIDELOG_LOG=info,steps=debug` turns it on. docs/lab.md says how to read it.
+//! `TIDELOG_LOG=info,steps=debug` turns it on. docs/internals/lab.md says how to read it.
 
 use tidelog_protocol::wire::{DispersalMessage, LinkMessage, Message, ViewMessage};
 use tidelog_protocol::{Event, Input, Outgoing, Step};

@@ -1,6 +1,6 @@
 //! The rules of retrieval: all that must be right in turning ordered headers into a checked log.
 //!
-//! These are rules R1 to R3, R6 to R10, C1 to C5, H10 and H11 of `docs/protocol.md`. They hold whoever is asked
+//! These are rules R1 to R3, R6 to R10, C1 to C5, H10 and H11 of `docs/internals/protocol.md`. They hold whoever is asked
 //! for what, and whenever. That is decided by a policy, of which nothing here knows, and
 //! [`Retriever`](crate::Retriever) joins the two.
 //!

@@ -1,7 +1,7 @@
-//! The rules of `docs/protocol.md`, one at a time, on the state machines alone.
+//! The rules of `docs/internals/protocol.md`, one at a time, on the state machines alone.
 //!
 //! Most tests run validator 0 of four, and speak for the other three with their real keys. There is
-//! no simulator, store or node. `docs/testing.md` says which test fails when which rule is taken out.
+//! no simulator, store or node. `docs/internals/testing.md` says which test fails when which rule is taken out.
 
 mod beats;
 mod blocks;

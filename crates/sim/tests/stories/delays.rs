@@ -68,7 +68,7 @@ fn all_but(others: &[u16]) -> Vec<u16> {
     (0..N).filter(|id| !others.contains(id)).collect()
 }
 
-/// The bound of `docs/protocol.md`, for liars that are best placed and liars that are next in turn.
+/// The bound of `docs/internals/protocol.md`, for liars that are best placed and liars that are next in turn.
 fn assert_bounded(lies: &[Lie]) {
     let places = [[0, 4, 8, 12, 1], FIRST_IN_ROTATION];
     for (liars, relays) in places.into_iter().flat_map(|it| [(it, false), (it, true)]) {

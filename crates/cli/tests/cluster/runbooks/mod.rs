@@ -1,4 +1,4 @@
-//! The runbooks of `docs/`, followed word for word. `docs/testing.md` lists them all, with their tests.
+//! The runbooks of `docs/`, followed word for word. `docs/internals/testing.md` lists them all, with their tests.
 
 mod disks;
 mod full_disk;
