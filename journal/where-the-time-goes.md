@@ -93,7 +93,7 @@ The same two questions need the same machines: 155 for `firms-128`, of which 131
 
 ### The answer, with those mends
 
-These are one run each, of `firms-128` cut to 50 s and of `drop-128` cut to 95 s. The build is the one of [the busy leader's mends](agreement-under-load.md), before they were rebased. Other tenants took 7 to 12% of the median machine's processors, 36 to 42% of the 90th percentile's, and up to 67%. That is three times as much as in the first table.
+These are one run each, of `firms-128` cut to 50 s and of `drop-128` cut to 95 s. The build is the one of [the busy leader's mends](decisions/agreement/agreement-under-load.md), before they were rebased. Other tenants took 7 to 12% of the median machine's processors, 36 to 42% of the 90th percentile's, and up to 67%. That is three times as much as in the first table.
 
 | | `firms-128`, 10 to 50 s | `drop-128`, its good day, 10 to 29 s | `drop-128`, 40 to 89 s |
 | --- | --- | --- | --- |
@@ -126,7 +126,7 @@ These are one run each, of `firms-128` cut to 50 s and of `drop-128` cut to 95 s
 
 ## The fourth question for many machines
 
-Written before the run. Gateways now keep to few lanes, [early tips](early-tips-in-the-drop.md) no longer stall on thin voters, a validator that is left behind asks one peer at a time, and mirrors download with less waste. With 32 validators on one machine, the drop then passes. Does it at 128, where a thin link has four times the control traffic? And where do 2 KB payments wait now?
+Written before the run. Gateways now keep to few lanes, [early tips](decisions/agreement/early-tips-in-the-drop.md) no longer stall on thin voters, a validator that is left behind asks one peer at a time, and mirrors download with less waste. With 32 validators on one machine, the drop then passes. Does it at 128, where a thin link has four times the control traffic? And where do 2 KB payments wait now?
 
 A quarter of `iso-128` on one machine misses too, but its chunks are four times as large for the same batch, so it cannot say what limits the full size. `iso-128` needs 203 machines. The shards' machines are given up as `firms-128` and `drop-128` need fewer.
 
@@ -146,13 +146,13 @@ These are one run each, of `drop-128` whole, and of `firms-128` and `iso-128` cu
 | cores busy, with what was stolen: the median machine, and the 90th percentile | 56%, 77% | 58%, 79% | 56%, 74% | 69%, 85% |
 | the uplink in use | 13%, 40% | 9%, 30% | 26%, 71% | 45%, 84% |
 
-- **The drop no longer has its long tail.** The longest wait was 5.3 s, where it had been 25, and only one leader failed. From 10 s on, the p99 was 2,303 ms. Its first six seconds decide that, and [the spare voters](early-tips-in-the-drop.md#spare-voters-among-the-thin) came from this trace.
-- **`iso-128` now saves its whole load,** and was working off the backlog of its first seconds at 158,000 a second. But some firms stayed 10 to 20 s behind, and [the mirrors fell ever further behind](payees-that-keep-up.md).
+- **The drop no longer has its long tail.** The longest wait was 5.3 s, where it had been 25, and only one leader failed. From 10 s on, the p99 was 2,303 ms. Its first six seconds decide that, and [the spare voters](decisions/agreement/early-tips-in-the-drop.md#spare-voters-among-the-thin) came from this trace.
+- **`iso-128` now saves its whole load,** and was working off the backlog of its first seconds at 158,000 a second. But some firms stayed 10 to 20 s behind, and [the mirrors fell ever further behind](decisions/reading/payees-that-keep-up.md).
 - **The machines' virtual network is near its own limit in `iso-128`.** Its tunnel took 55% of a core at the median and up to 86%. The unsharded mirrors of `drop-128` got at most about 600 Mbps, for a log that needs 510. We infer that the tunnel is their limit too.
 
 ## The fifth question for many machines
 
-Written before the run. The machines have been three to five times as robbed as those of release 0.3.0, so no table above says whether this version is slower than that release, or only its machines are. On the same machines, one after the other, which of the two does better in `drop-128`? And what have [the answer to a late chunk](early-tips-in-the-drop.md#a-chunk-that-came-too-late) and [fewer syncs](two-writes-of-the-witness.md) gained in `firms-128`? `liars-128` has not run at all on this version. These need 155 machines, and then 131.
+Written before the run. The machines have been three to five times as robbed as those of release 0.3.0, so no table above says whether this version is slower than that release, or only its machines are. On the same machines, one after the other, which of the two does better in `drop-128`? And what have [the answer to a late chunk](decisions/agreement/early-tips-in-the-drop.md#a-chunk-that-came-too-late) and [fewer syncs](decisions/recovery/two-writes-of-the-witness.md) gained in `firms-128`? `liars-128` has not run at all on this version. These need 155 machines, and then 131.
 
 ### The answer, for 3967ee78
 

@@ -23,7 +23,7 @@ pub(super) struct Encrypted {
 pub(super) enum DecryptionKey {
     /// The seed of a key that a founder has made for the purpose.
     Own(#[serde(with = "fixed")] [u8; 32]),
-    /// The seed of a signing key, since a charter lists no other (`journal/charters-by-mail.md`).
+    /// The seed of a signing key, since a charter lists no other (`journal/decisions/members/charters-by-mail.md`).
     #[serde(skip)]
     OfSigner([u8; 32]),
 }

@@ -26,8 +26,8 @@ pub struct Args {
     /// First rebuild the indexes, the tree and the manifests, and list what is lost for the validator to restore
     // Gains that a validator knows its losses at its next start, and need not wait for its scrub to meet
     // them; the time saved was not measured. Off because a plain check promises to change no data. Turn it on
-    // when a plain check has found damage. See journal/bug-forgotten-losses.md and
-    // journal/bug-plain-fsck-tells-nobody.md.
+    // when a plain check has found damage. See journal/bugs/storage/forgotten-losses.md and
+    // journal/bugs/storage/plain-fsck-tells-nobody.md.
     #[arg(long)]
     rebuild: bool,
     /// Print the result as JSON

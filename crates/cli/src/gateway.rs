@@ -54,7 +54,7 @@ pub struct Args {
     /// way can still be saved later than that: for a limit that the log keeps, send `Tidelog-Not-After`
     // Gains a final "no" for a payment that is late. Off because only the application knows whether a late
     // payment is still wanted, and a takeover delays all others by one save. Turn it on where an answer is
-    // due by a fixed time. See journal/gateway-chain.md.
+    // due by a fixed time. See journal/decisions/gateway/gateway-chain.md.
     #[arg(long, value_name = "TIME", requires = "payer_key", value_parser = deadline)]
     deadline: Option<Duration>,
     /// A PEM file that holds the certificate chain and the key with which it serves TLS
@@ -68,7 +68,8 @@ pub struct Args {
     listen_token_file: Option<PathBuf>,
     /// Append a line of JSON to this file for each payment, refusal and failed login. While it cannot be written, nothing is paid
     // Gains a record of which application has paid what. Off because it needs a place and a rotation, and takes
-    // about 500 bytes, 3 µs and a second sync for a payment. Turn it on wherever money is real. See journal/an-audit-log.md.
+    // about 500 bytes, 3 µs and a second sync for a payment. Turn it on wherever money is real. See
+    // journal/decisions/gateway/an-audit-log.md.
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
     /// The most that its folder takes, beside an earlier release's outbox. It then drops old batches, and after those old keys

@@ -40,7 +40,7 @@ use clap::{CommandFactory, Parser};
 use tidelog_daemon::log::STDERR;
 
 /// Batches are allocated on one thread and freed on another, and glibc's allocator keeps such
-/// memory for good (`journal/allocator.md`).
+/// memory for good (`journal/decisions/agreement/allocator.md`).
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

@@ -25,13 +25,13 @@ pub struct Args {
     /// On an empty data folder, begin with the block that holds this slot, and never serve earlier ones
     // Gains a mirror that serves at once, without first downloading the whole log. Off because a reader of old
     // slots needs `agree` mirrors that have them. Give it when payees wait for a replacement. See
-    // journal/running-mirrors.md.
+    // journal/decisions/reading/running-mirrors.md.
     #[arg(long, value_name = "SLOT")]
     from: Option<u64>,
     /// Only serve a copy of a mirror's bucket, to readers that give --offline. It needs no key and
     /// no peer, and writes nothing
     // Gains reads, receipts and statements with every validator off. Off because it follows no log. Turn it on
-    // to audit an archive. See journal/an-archive-proves-itself.md.
+    // to audit an archive. See journal/decisions/reading/an-archive-proves-itself.md.
     #[arg(long, requires = "archive", conflicts_with_all = ["config", "charter", "from"])]
     pub offline: bool,
     /// With --offline: s3://BUCKET/PREFIX, or a folder with a copy of that. Repeat it for each of the

@@ -24,7 +24,8 @@ pub struct Args {
     json: bool,
     /// Vouch that the data folder is the newest and no backup, though it was copied or its witness is lost, and exit
     // Gains a start without a recovery, which needs n − f others. Off because only the operator knows that the
-    // folder is the newest. Give it once, while the validator is stopped. See journal/the-witness.md.
+    // folder is the newest. Give it once, while the validator is stopped. See
+    // journal/decisions/recovery/the-witness.md.
     #[arg(long, conflicts_with = "charter")]
     moved: bool,
     #[command(flatten)]

@@ -14,12 +14,12 @@ pub struct OfflineChoice {
     /// Read at `tidelog mirror --offline`, whose URL --via gives unless that is http://127.0.0.1:7399.
     /// The log may go on beyond its archive
     // Gains reads with every validator off. Off because nothing then shows that the archive has the whole log.
-    // Turn it on to read a copy of a mirror's bucket. See journal/an-archive-proves-itself.md.
+    // Turn it on to read a copy of a mirror's bucket. See journal/decisions/reading/an-archive-proves-itself.md.
     #[arg(long, conflicts_with_all = ["node", "mirror"])]
     pub offline: bool,
     /// With --offline, trust an archive's proofs though retired keys of validators could have forged them
     // Gains the history of former members. Off because whoever has collected their keys can forge it. Turn it
-    // on for a copy that you have kept yourself. See journal/bug-retired-keys-forge-a-receipt.md.
+    // on for a copy that you have kept yourself. See journal/bugs/members/retired-keys-forge-a-receipt.md.
     #[arg(long, requires = "offline")]
     accept_retired_keys: bool,
 }

@@ -28,7 +28,7 @@ pub struct Args {
     /// Begin each line with its entry's time, or with - if it has none. A payment that has
     /// kept a deadline shows TIME<=DEADLINE. JSON always has both
     // Gains the time in plain text. Off because scripts take a line's first word for its position. Turn it on
-    // when a person reads the output. See journal/agreed-time.md.
+    // when a person reads the output. See journal/decisions/time/agreed-time.md.
     #[arg(long)]
     times: bool,
     /// Stop after this many entries
@@ -36,13 +36,14 @@ pub struct Args {
     limit: Option<u64>,
     /// Wait for more at the end
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
-    // on for a reader that stays running. See journal/bug-followers-that-ended.md.
+    // on for a reader that stays running. See journal/bugs/reading/followers-that-ended.md.
     #[arg(long, conflicts_with = "offline")]
     follow: bool,
     /// Cover all that was saved before now, or fail
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
+    // measured. Turn it on to conclude that something is not in the log. See
+    // journal/decisions/reading/read-barriers.md.
     #[arg(long, conflicts_with = "offline")]
     current: bool,
     /// Download only the payments of this topic, with proof that none is missing
@@ -51,18 +52,19 @@ pub struct Args {
     /// Print also what has no payer: plain transactions, and the payments from before the cut-over.
     /// A read without --topic always does
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    // entry in another's name. Turn it on to read across the cut-over. See
+    // journal/decisions/reading/reading-signed-payments.md.
     #[arg(long)]
     unsigned: bool,
     /// Print the log as it is: every envelope, whether it counts or not
     // Gains the raw log, with its stale batches and cancellations. Off because a payee would count a resent
-    // payment twice. Turn it on to audit the log. See journal/exactly-once.md.
+    // payment twice. Turn it on to audit the log. See journal/decisions/gateway/exactly-once.md.
     #[arg(long)]
     copies: bool,
     /// The same, and mark each entry whose bytes are also in the SLOTS slots before it
     // Gains a view of plain bytes that were saved twice, which was not measured. Off because it reads and
     // remembers the earlier slots too, and misses a replay after them. Turn it on to audit retries; what must
-    // count once should be a payment. See journal/exactly-once.md.
+    // count once should be a payment. See journal/decisions/gateway/exactly-once.md.
     #[arg(long, value_name = "SLOTS")]
     mark_repeats: Option<u64>,
     #[command(flatten)]

@@ -26,7 +26,8 @@ pub struct Args {
     receipt: PathBuf,
     /// Replace the acks of retired keys in the file by fresh ones, which shows that the receipts are not forged
     // Gains a verdict that does not rest on retired keys. Off because it needs the validators, and rewrites the
-    // file. Turn it on for a stranger's receipt of a former epoch. See journal/clients-across-epochs.md.
+    // file. Turn it on for a stranger's receipt of a former epoch. See
+    // journal/decisions/members/clients-across-epochs.md.
     #[arg(long)]
     renew: bool,
     /// Judge sealed payments as the party with the keys in this file does. That opens those which
@@ -38,13 +39,13 @@ pub struct Args {
     // Gains a verdict on a validator's receipt, or on a statement of another party's topic. Off because
     // anybody can take a disclosure out of a file, which would hide a payment or a cancellation from a
     // script that goes by the exit code. Turn it on to audit who has signed what, and when. See
-    // journal/attacking-sealed-payments.md.
+    // journal/reviews/attacking-sealed-payments.md.
     #[arg(long)]
     sealed: bool,
     /// Trust a proof that retired keys of validators or mirrors could have forged, without asking the present members
     // Gains a verdict with no network. Off because whoever has collected those keys can forge such a proof. Turn
     // it on for files that you have kept yourself since before the keys were retired. See
-    // journal/bug-retired-keys-forge-a-receipt.md.
+    // journal/bugs/members/retired-keys-forge-a-receipt.md.
     #[arg(long)]
     accept_retired_keys: bool,
     #[command(flatten)]

@@ -25,7 +25,7 @@ pub struct ViewKeyChoice {
     /// Go on without any view key, though no sealed payment can then be read
     // Gains the payers, times and positions of a topic for a firm that is no party. Off because a payee that has
     // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
-    // journal/reading-sealed-payments.md.
+    // journal/decisions/reading/reading-sealed-payments.md.
     #[arg(long)]
     pub sealed: bool,
 }

@@ -44,17 +44,19 @@ pub struct Select {
     pub topic: Option<Bytes>,
     /// Whether to wait for more at the end, and to outlast failures.
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
-    // on for a reader that stays running. See journal/bug-followers-that-ended.md.
+    // on for a reader that stays running. See journal/bugs/reading/followers-that-ended.md.
     pub follow: bool,
     /// Whether to cover all that was saved before the read began, or else fail.
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
+    // measured. Turn it on to conclude that something is not in the log. See
+    // journal/decisions/reading/read-barriers.md.
     pub current: bool,
     /// Whether to give also what has no proven payer: plain transactions, and the payments from before the
     /// cut-over. Without this, a read that begins before the cut-over fails with [`Error::BeforeCutOver`].
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    // entry in another's name. Turn it on to read across the cut-over. See
+    // journal/decisions/reading/reading-signed-payments.md.
     pub unsigned: bool,
     /// If false, the read is raw: the rule is applied to what the validator serves, true or not.
     pub verify: bool,

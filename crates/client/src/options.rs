@@ -19,8 +19,8 @@ pub enum Receipts {
     /// validators have downloaded the batch.
     // Gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off because it waits for
     // f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were saved. Turn it on for
-    // receipts that are archived or shown to outsiders, while validators keep up. See journal/receipts.md and
-    // journal/page-receipts.md.
+    // receipts that are archived or shown to outsiders, while validators keep up. See
+    // journal/decisions/reading/receipts.md and journal/decisions/reading/page-receipts.md.
     Compact,
 }
 
@@ -39,7 +39,7 @@ pub enum Via {
 pub struct Offline {
     /// Whether it takes the acks of an epoch of which more than f keys are retired.
     // Gains the history of former members. Off because whoever has collected their keys can forge it. Turn it
-    // on for a copy that you have kept yourself. See journal/bug-retired-keys-forge-a-receipt.md.
+    // on for a copy that you have kept yourself. See journal/bugs/members/retired-keys-forge-a-receipt.md.
     pub accepts_retired_keys: bool,
 }
 
@@ -71,7 +71,7 @@ pub struct Options {
     /// Whether a pipeline goes on with page receipts once a validator refuses compact ones (rule U6).
     // Gains submissions that outlast a charter which sets `agree`. Off because a page receipt shows other
     // transactions. Turn it on where receipts are compact only to save room. See
-    // journal/bug-compact-receipts-after-agree.md.
+    // journal/bugs/reading/compact-receipts-after-agree.md.
     pub falls_back_to_pages: bool,
     /// Token and certificates.
     pub credentials: Credentials,
@@ -92,7 +92,7 @@ pub struct Options {
     /// anew. It must hold nothing else, and may be shared or deleted at any time.
     // Gains a look back over up to 32,768 slots that outlasts restarts; the time saved was not measured. Off
     // because a library should write nowhere unasked. Turn it on for a reader that may be restarted often.
-    // See journal/bug-look-back-begins-anew.md.
+    // See journal/bugs/reading/look-back-begins-anew.md.
     pub memos: Option<PathBuf>,
     /// The most that this folder takes. The default holds the longest look back over 150,000 payments a second.
     pub memo_bytes: u64,
@@ -100,7 +100,7 @@ pub struct Options {
     /// newest epoch of its cluster file, and trusts that epoch's keys until an honest node tells it of a later one.
     /// With this, it takes no answer in an epoch until that is noted there.
     // Gains that a restart never trusts retired keys again. Off because a library should write nowhere unasked;
-    // the commands and the gateway turn it on. See journal/clients-across-epochs.md.
+    // the commands and the gateway turn it on. See journal/decisions/members/clients-across-epochs.md.
     pub proofs: Option<ProofStore>,
     /// The keys with which it opens sealed payments.
     pub view_keys: Vec<ViewKey>,
@@ -111,7 +111,7 @@ pub struct Options {
     /// sealed payment as unreadable. Otherwise it fails with [`Error::NoViewKeys`](crate::Error::NoViewKeys).
     // Gains the payers, times and positions of a topic for a firm that is no party. Off because a payee that has
     // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
-    // journal/reading-sealed-payments.md.
+    // journal/decisions/reading/reading-sealed-payments.md.
     pub sealed: bool,
 }
 

@@ -48,12 +48,13 @@ pub struct Read {
     pub limit: Option<u64>,
     /// Whether to wait for more at the end, and to outlast failures.
     // Gains each new slot without another request, which was not measured. Off so that a read ends. Turn it
-    // on for a reader that stays running. See journal/bug-followers-that-ended.md.
+    // on for a reader that stays running. See journal/bugs/reading/followers-that-ended.md.
     pub follow: bool,
     /// Whether to cover all that was saved before the read began, or else fail.
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
+    // measured. Turn it on to conclude that something is not in the log. See
+    // journal/decisions/reading/read-barriers.md.
     pub current: bool,
     /// If false, the read is raw: it shows what the validator serves, true or not.
     pub verify: bool,
@@ -61,7 +62,7 @@ pub struct Read {
     /// in its own. Those slots are read too, and remembered at 120 bytes a transaction.
     // Gains a view of plain bytes that were saved twice, which was not measured. Off because it reads and
     // remembers the earlier slots too, and misses a replay after them. Turn it on to audit retries; what must
-    // count once should be a payment. See journal/exactly-once.md.
+    // count once should be a payment. See journal/decisions/gateway/exactly-once.md.
     pub mark_repeats: Option<u64>,
 }
 

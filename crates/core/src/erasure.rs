@@ -11,7 +11,7 @@ use crate::Thresholds;
 use crate::layout::GROUP_BYTES;
 
 /// How much of all n chunks is decoded or checked at once. The decoder works in two to four times as much, which should stay in
-/// the processor's cache (journal/costs-of-each-interface.md).
+/// the processor's cache (journal/decisions/gateway/costs-of-each-interface.md).
 pub(crate) const STRIPE_BYTES: usize = 384 << 10;
 /// With less of each chunk, the decoder's work for each stripe outweighs that.
 const LEAST_STRIPE_WIDTH: usize = 2 << 10;

@@ -22,7 +22,8 @@ pub(crate) fn fingerprint_bytes(thresholds: Thresholds) -> usize {
     (1 + thresholds.n.div_ceil(128)) * ELEMENT_BYTES
 }
 
-/// From this many bytes on, large tables save more time than they take to build (journal/cheaper-fingerprints.md).
+/// From this many bytes on, large tables save more time than they take to build
+/// (journal/decisions/agreement/cheaper-fingerprints.md).
 const LARGE_TABLES_FROM_BYTES: usize = 6 << 10;
 
 /// Takes the fingerprints of one batch.

@@ -27,7 +27,7 @@ const STREAMS: u32 = 256;
 /// The usual limit of gRPC servers. Split into tiny fields, it takes six times as much memory.
 const HEADER_LIST_BYTES: u32 = 8 << 10;
 /// `h2` ends a connection once it has an unread small frame for each 512 bytes of this. Each client's budgets
-/// bound the memory instead (journal/bug-test-client-and-small-frames.md).
+/// bound the memory instead (journal/bugs/testing/test-client-and-small-frames.md).
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
 /// What an HTTP/1 connection buffers each way, and so the largest head of a request.
 const BUFFER_BYTES: usize = 64 << 10;

@@ -115,7 +115,7 @@ async fn announce_pins(link: &Link, mut said: Pin) -> Infallible {
 
 /// Votes and chunks seldom fill their path, so BBR takes their average for its capacity, and spreads each chunk over
 /// a third of the time to the next. Every 10 s it also allows only four packets for over a round trip. After a restart
-/// it sends three times as fast, and does not do that (rule M1, journal/restarting-bbr.md).
+/// it sends three times as fast, and does not do that (rule M1, journal/decisions/network/restarting-bbr.md).
 async fn keep_restarting_bbr(link: &Link) -> Infallible {
     while link.channel != Channel::Bulk && link.local.restarts_bbr.load(Relaxed) {
         link.throttle.lock().restart_bbr();

@@ -2,7 +2,7 @@
 //!
 //! A machine has one processor for its ordering, its commits and its mesh. Messages wait for it in
 //! the mesh's order, so a validator can fall behind as a real one does. With the costs below, a
-//! voter among 128 takes about 320 ms a second, and real ones 240 to 420 (journal/overload.md).
+//! voter among 128 takes about 320 ms a second, and real ones 240 to 420 (journal/decisions/agreement/overload.md).
 //! A host that has not been given a [`Machine`] has no limits.
 
 use std::cell::Cell;

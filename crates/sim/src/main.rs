@@ -23,59 +23,60 @@ struct Arguments {
     // Finds faults that 100,000 ordinary seeds had passed: a late task in 3 of 1,200 seeds, and a late answer
     // in 20 of 293. Off because it replaces the ordinary histories, and has only 4 or 7 validators. Turn it
     // on after a change to the stores or to retrieval. See
-    // journal/bug-simulator-spared-running-validators.md.
+    // journal/bugs/testing/simulator-spared-running-validators.md.
     #[arg(long, global = true, conflicts_with = "nodes")]
     ailing: bool,
     /// Plays the histories in which disks are lost and their archives are kept.
     // Tries how a new disk takes over an old archive; how often that finds a fault was not measured. Off
     // because it replaces the ordinary histories. Turn it on after a change to the archive. See
-    // journal/bug-kept-bucket-restored.md.
+    // journal/bugs/storage/kept-bucket-restored.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing"])]
     kept_archives: bool,
     /// Plays the histories in which gateways pay with signed batches.
     // Runs the gateways' real machine against real validators. Off because it replaces the ordinary histories,
     // which have no gateways. Turn it on after a change to lanes, blocks or chains. See
-    // journal/carrying-signed-batches.md.
+    // journal/decisions/agreement/carrying-signed-batches.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives"])]
     payers: bool,
     /// Plays the histories in which disks are replaced while few validators download or none.
     // Tries restoring by chunks and the upgrade from programs that released chunks. Off because it replaces the
-    // ordinary histories. Turn it on after a change to restoring. See journal/ending-releases.md.
+    // ordinary histories. Turn it on after a change to restoring. See journal/decisions/storage/ending-releases.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers"])]
     restoring: bool,
     /// Plays the histories in which witnesses fail, folders are moved, and disks are put back.
     // Tries rules X18 and X19 amid other faults. Off because it replaces the ordinary histories. Turn it on
-    // after a change to recovery or to the journal. See journal/the-witness.md.
+    // after a change to recovery or to the journal. See journal/decisions/recovery/the-witness.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring"])]
     old_disks: bool,
     /// Plays the histories in which keys, members and rules change by handovers.
     // Tries rules H3 to H7 amid other faults. Off because it replaces the ordinary histories. Turn it on after a
-    // change to ordering or recovery. See journal/entering-an-epoch-in-place.md.
+    // change to ordering or recovery. See journal/decisions/members/entering-an-epoch-in-place.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     handovers: bool,
     /// Plays the histories in which handovers also add and remove seats.
     // Tries rule H12 amid other faults. Off because it replaces the ordinary histories. Turn it on after a
-    // change to handovers, retrieval or the stores. See journal/changing-the-number-of-seats.md.
+    // change to handovers, retrieval or the stores. See journal/decisions/members/changing-the-number-of-seats.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
     resizes: bool,
     /// Plays the histories in which mirrors follow the log, fail and lie. With `--handovers`, the members change meanwhile.
     // Tries rules U1, U3 and X15 amid other faults. Off because it replaces the ordinary histories. Turn it on
-    // after a change to mirroring or retrieval. See journal/following-without-a-seat.md.
+    // after a change to mirroring or retrieval. See journal/decisions/reading/following-without-a-seat.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks"])]
     mirrors: bool,
     /// Plays the histories in which clocks are wrong, and the true time leaps.
     // Tries rules T1 to T5 amid other faults. Off because it replaces the ordinary histories. Turn it on after a change
-    // to blocks, ticks or handovers. See journal/checking-the-time.md.
+    // to blocks, ticks or handovers. See journal/decisions/testing/checking-the-time.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "mirrors"])]
     time: bool,
     /// Plays the histories in which the leases on leavers' pieces end amid faults and handovers.
     // Tries rules H14 and L5 amid other faults. Off because it replaces the ordinary histories, which are shorter than
-    // a lease. Turn it on after a change to lanes or handovers. See journal/leases-on-pieces.md.
+    // a lease. Turn it on after a change to lanes or handovers. See journal/decisions/members/leases-on-pieces.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "resizes", "mirrors", "time"])]
     leases: bool,
     /// Plays the histories in which payers scatter their batches over the lanes, and blocks park them.
     // Tries rule X21 amid other faults. Off because it replaces the ordinary histories, which have no payers. Turn it
-    // on after a change to blocks, the chunk store or recovery. See journal/parking-early-batches.md.
+    // on after a change to blocks, the chunk store or recovery. See
+    // journal/decisions/agreement/parking-early-batches.md.
     #[arg(long, global = true, conflicts_with_all = ["nodes", "ailing", "kept_archives", "payers", "restoring", "old_disks", "handovers", "resizes", "mirrors", "time", "leases"])]
     parking: bool,
 }

@@ -59,7 +59,7 @@ pub enum Retention {
     /// All of the batch.
     // Gains old batches that can be read without k validators; that was not measured. Off because it takes k
     // times the room. Turn it on if your firm must be able to read its history alone. See
-    // journal/storage-layout.md.
+    // journal/decisions/storage/storage-layout.md.
     Whole,
 }
 

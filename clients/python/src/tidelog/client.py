@@ -55,9 +55,10 @@ class Client:
 
     # `proofs` gains that a restart never trusts retired keys again. Off because a library should write
     # nowhere unasked. Turn it on unless the cluster file is kept up to date. See
-    # journal/clients-across-epochs.md.
+    # journal/decisions/members/clients-across-epochs.md.
     # `sealed` gains the payers and times of a topic for a firm that is no party. Off because a payee that
-    # has mislaid its keys would pass over all its payments. See journal/reading-sealed-payments.md.
+    # has mislaid its keys would pass over all its payments. See
+    # journal/decisions/reading/reading-sealed-payments.md.
     def __init__(
         self,
         cluster: Cluster,
@@ -134,7 +135,7 @@ class Client:
     # `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off
     # because it waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were
     # saved. Turn it on for receipts that are archived or shown to outsiders, while validators keep
-    # up. See journal/receipts.md and journal/page-receipts.md.
+    # up. See journal/decisions/reading/receipts.md and journal/decisions/reading/page-receipts.md.
     def submit(self, transaction: bytes, *, compact: bool = False) -> Saved:
         """Waits until `transaction` is saved. After a `TimeoutError` the outcome is unknown.
 
@@ -144,7 +145,7 @@ class Client:
         return submit(self._native, transaction, compact)
 
     # `compact` is off, and worth turning on, for the same reasons as in `submit`. See
-    # journal/receipts.md.
+    # journal/decisions/reading/receipts.md.
     def stream(self, transactions: Iterable[bytes], *, compact: bool = False) -> Iterator[Saved]:
         """Submits all `transactions`, many at a time, and yields each once it is saved.
 
@@ -235,10 +236,10 @@ class Client:
 
     # `unsigned` gains the history of a cluster that an earlier release founded. Off because any member
     # can make such an entry in another's name. Turn it on to read across the cut-over. See
-    # journal/reading-signed-payments.md.
+    # journal/decisions/reading/reading-signed-payments.md.
     # `memos` gains a look back over up to 32,768 slots that outlasts restarts; the time saved was
     # not measured. Off because a library should write nowhere unasked. Turn it on for a reader that
-    # may be restarted often. See journal/bug-look-back-begins-anew.md.
+    # may be restarted often. See journal/bugs/reading/look-back-begins-anew.md.
     def entries(
         self,
         slot: int = 0,

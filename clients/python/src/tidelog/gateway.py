@@ -234,7 +234,7 @@ class Gateway:
     # `current` gains a read that cannot be stale. Off because it takes about as long as saving, and
     # a slow validator refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in
     # third-slow-16. Its latency was not measured. Turn it on to conclude that something is not in
-    # the log. See journal/read-barriers.md.
+    # the log. See journal/decisions/reading/read-barriers.md.
     def read(
         self,
         slot: Start = 0,

@@ -179,7 +179,7 @@ impl Session {
             .keepalives_retries(2);
         let (client, connection) = host.connect(tls.clone()).await?;
         // If it fails, so does the client's next call. It runs on the caller's thread, since a `COPY` waits for it
-        // after each 4 KB (journal/costs-of-each-interface.md).
+        // after each 4 KB (journal/decisions/gateway/costs-of-each-interface.md).
         let mut _driver = JoinSet::new();
         _driver.spawn_local(connection);
         // An exporter that is cut off in a transaction would otherwise block its successor for hours.

@@ -66,7 +66,8 @@ pub struct Args {
     topic: Option<String>,
     /// Let the new table of a topic begin before the cut-over, with payments that have no payer
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    // entry in another's name. Turn it on to read across the cut-over. See
+    // journal/decisions/reading/reading-signed-payments.md.
     #[arg(long)]
     unsigned: bool,
     /// Refuse a table that does not begin here
@@ -75,7 +76,7 @@ pub struct Args {
     /// Go on for ever and outlast failures, instead of ending with all that was saved before now
     // Gains a table that keeps up with the log, which was not measured against repeated runs. Off so that a
     // run ends, with an exit code that says whether the table is complete. Turn it on for a service. See
-    // journal/exporting-once.md and journal/bug-followers-that-ended.md.
+    // journal/decisions/clients/exporting-once.md and journal/bugs/reading/followers-that-ended.md.
     #[arg(long)]
     follow: bool,
     /// Where it keeps the progress of a long look back for earlier copies, which a restart would lose

@@ -32,15 +32,15 @@ pub struct Args {
     /// but waits for f + 1 downloads
     // Gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off because it waits for
     // f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were saved. Turn it on for
-    // receipts that are archived or shown to outsiders, while validators keep up. See journal/receipts.md and
-    // journal/page-receipts.md.
+    // receipts that are archived or shown to outsiders, while validators keep up. See
+    // journal/decisions/reading/receipts.md and journal/decisions/reading/page-receipts.md.
     #[arg(long, conflicts_with_all = ["key", "topics"])]
     compact: bool,
     /// Keep to --node even when it is slow or down, so that only a retry beyond its retry cache
     /// can save plain bytes twice
     // Gains fewer repeats: none against 0.17% while a third of the links dropped, and failing over repeated
     // 0.44% in lost-home-16. Off because nothing is saved while that validator is down. Turn it on for plain
-    // bytes that had better be late than saved twice. See journal/failover.md.
+    // bytes that had better be late than saved twice. See journal/decisions/clients/failover.md.
     #[arg(long)]
     no_failover: bool,
     /// Give up after this long with nothing saved

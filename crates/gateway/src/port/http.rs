@@ -294,7 +294,8 @@ async fn read(
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
+    // measured. Turn it on to conclude that something is not in the log. See
+    // journal/decisions/reading/read-barriers.md.
     let must_be_current = query.one("current")?.unwrap_or(false);
     let wait = query.one::<humantime::Duration>("wait")?.map_or(Duration::ZERO, Into::into);
     if wait > LONGEST_WAIT {

@@ -28,7 +28,7 @@ const UNANSWERED: u32 = 250_000;
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
 /// The bytes with an audit log. A group then waits for a sync, so its size sets the stream's rate
-/// on a slow disk (journal/an-audit-log.md).
+/// on a slow disk (journal/decisions/gateway/an-audit-log.md).
 const AUDITED_BYTES: usize = 4 << 20;
 /// A group goes to the driver in parts of so many payments. Other applications wait while it looks a
 /// part's keys up, and a part is taken whole however little room the queue has.

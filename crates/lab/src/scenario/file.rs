@@ -83,7 +83,7 @@ pub struct Load {
     pub failover: Option<bool>,
     // Gains a load that competes for its validator's link; that was not measured by itself. Off so that a
     // scenario's links carry only the validators' traffic. Turn it on for clients outside the member's
-    // network. See journal/receipts.md.
+    // network. See journal/decisions/reading/receipts.md.
     pub remote: Option<bool>,
     pub place: Option<Place>,
     pub mbps: Option<Spanned<Amount>>,

@@ -26,7 +26,7 @@ pub struct NodeFile {
     // Gains a member on a link thinner than the log: in one run, eight of 16 voted on 40 Mbps under a log of
     // 60, each with 171 MB of disk for a log of 675. Off without mirrors, because it serves no reads, and its
     // archive grows by its chunk of every batch. Turn it on if your link
-    // cannot carry the log and your firm does not read it here. See journal/vote-only.md.
+    // cannot carry the log and your firm does not read it here. See journal/decisions/reading/vote-only.md.
     #[serde(default, skip_serializing_if = "is_default")]
     pub vote_only: Option<bool>,
     /// Its two ports.
@@ -96,7 +96,7 @@ pub struct Clock {
     /// Whether a validator of a cluster on loopback doubts a clock that has leapt, as any other does.
     // Gains a rehearsal of `tidelog clock confirm` on one machine. Off because a laptop's cluster is
     // often stopped overnight, and all its validators have the same clock. Turn it on to practise a
-    // long outage, or for a log on loopback that somebody relies on. See journal/the-clock-rules.md.
+    // long outage, or for a log on loopback that somebody relies on. See journal/decisions/time/the-clock-rules.md.
     pub doubt_on_loopback: bool,
 }
 
@@ -145,13 +145,13 @@ pub struct Witness {
     /// file, unless another is named. By default that holds for a cluster on loopback.
     // Gains a rehearsal on several machines with no set-up. Off there because a snapshot of that file system
     // puts back the witness too, and the log can fork. Turn it on only for a log that nobody relies on, as the
-    // lab does. See journal/an-exact-witness.md.
+    // lab does. See journal/decisions/recovery/an-exact-witness.md.
     pub same_disk: Option<bool>,
     /// Whether a start waits for the note in the bucket, if the witness is a folder. Beside a named folder it
     /// waits for 10 s at most.
     // Turning it off gains a start at once while the bucket is out of reach. It is on because only the bucket
     // exposes a disk that was put back together with that folder. Turn it off for one start, on a disk that you
-    // know to be the newest. See journal/an-exact-witness.md.
+    // know to be the newest. See journal/decisions/recovery/an-exact-witness.md.
     pub wait: bool,
 }
 

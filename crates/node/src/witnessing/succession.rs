@@ -4,7 +4,7 @@
 //! A start follows them, and those of its disk, to their end, and judges the disk by all the notes
 //! that it finds. Before its first stamp is covered, it points each of those witnesses to its own.
 //! Where a link leads nowhere, or nothing links an empty witness to the others, only an operator can
-//! say what came before. `journal/one-witness-at-a-time.md` has the proof.
+//! say what came before. `journal/decisions/recovery/one-witness-at-a-time.md` has the proof.
 
 use std::collections::BTreeSet;
 use std::io;

@@ -6,7 +6,7 @@
 //!
 //! Either can put an honest lane in debt too, and by hours, if its batches were sealed under a higher quota. So debt
 //! stops no lane. It halves the rate, and each batch must be paid for in advance. Even different halves
-//! then certify less than the rate, so a liar cannot add to its debt (journal/attacking-the-speed-changes.md).
+//! then certify less than the rate, so a liar cannot add to its debt (journal/reviews/attacking-the-speed-changes.md).
 
 use std::time::Duration;
 

@@ -3,7 +3,7 @@
 //! The policy is the real one. Around it are the loads, links and regions of `scenarios/main-job`, and
 //! a sketch of the lanes and of agreement, whose times are those of traced runs on 128 machines.
 //! Bytes are only counted, so a minute takes a few seconds. The figures are in
-//! journal/a-predicted-finish.md, and `HISTORIES=3` with `--no-capture` prints them.
+//! journal/decisions/gateway/a-predicted-finish.md, and `HISTORIES=3` with `--no-capture` prints them.
 
 mod firm;
 mod lane;

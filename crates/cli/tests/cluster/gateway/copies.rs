@@ -46,7 +46,7 @@ async fn a_standby_reads_along_and_gives_the_same_answers_when_it_takes_over() {
     assert_no_warning(&cluster);
 }
 
-/// The times that it prints are those of journal/a-predicted-finish.md.
+/// The times that it prints are those of journal/decisions/gateway/a-predicted-finish.md.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_pays_again_once_the_standby_has_died_just_after_its_takeover() {
     let cluster = Cluster::running(4);

@@ -52,13 +52,15 @@ pub struct Range {
     /// Whether to retrieve all that was saved before this request first, or else answer 503.
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
     // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See journal/read-barriers.md.
+    // measured. Turn it on to conclude that something is not in the log. See
+    // journal/decisions/reading/read-barriers.md.
     #[param(nullable = false)]
     current: Option<bool>,
     /// Whether to send `proofs` instead of `entries`.
     // Gains a read that needs no trust in this validator. Off because the reader must run the verifier, and f
     // peers must answer: on loopback old slots came at 2.5 to 2.6 Gbps verified, and 5.7 to 6.7 raw. Turn it
-    // on unless the validator is your own; the client libraries do. See journal/reads-by-order-acks.md.
+    // on unless the validator is your own; the client libraries do. See
+    // journal/decisions/reading/reads-by-order-acks.md.
     #[param(nullable = false)]
     proofs: Option<bool>,
     /// Sends only the payments of this topic. With `proofs` they come as `topic_pages`. It may be any bytes,
@@ -68,7 +70,8 @@ pub struct Range {
     /// Whether `entries` of a topic may come from before the cut-over, where they are every copy of its
     /// unsigned payments. Without this, such a read gets 400.
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See journal/reading-signed-payments.md.
+    // entry in another's name. Turn it on to read across the cut-over. See
+    // journal/decisions/reading/reading-signed-payments.md.
     #[param(nullable = false)]
     unsigned: Option<bool>,
 }

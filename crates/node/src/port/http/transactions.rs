@@ -41,8 +41,8 @@ pub struct Wish {
     /// The kind of receipt. The default is `pages`, which waits for no download.
     // `compact` gains a receipt of about 4 KB, not 10, that shows nobody else's transactions. Off because it
     // waits for f + 1 downloads: on links slower than the log, 15,584 of 60,000 tx/s were saved. Turn it on
-    // for receipts that are archived or shown to outsiders, while validators keep up. See journal/receipts.md
-    // and journal/page-receipts.md.
+    // for receipts that are archived or shown to outsiders, while validators keep up. See
+    // journal/decisions/reading/receipts.md and journal/decisions/reading/page-receipts.md.
     #[param(inline, nullable = false)]
     receipt: Option<Kind>,
 }
