@@ -191,6 +191,12 @@ One mirror fell 50 s behind in the drop, which is not traced, and the payee was 
 
 **`liars-128` has no result.** We gave it 230 s, and the lab had written no record by then. The file has 120 s of load and allows 120 more to settle, so that limit was too short to tell a slow end from a stall.
 
+## The sixth question for many machines
+
+Written before the run. What is the highest load of 2 KB payments that keeps the bounds of `iso-128`, and what gives way above it? Why do shards receive 1.3 bytes for each that they keep, on links that are only 60% used? Does `liars-128` end, or stall?
+
+Reading the code gives two suspects for the shards. A chunk's patience leaves out the time that its bytes take. And a socket's pace is an even share among all 202 peers, though few of them download at a time. Both need 72 shards and 128 validators to show, so the cluster has 203 machines. Within one run, half of the shards and half of the validators try each mend, and every request is timed.
+
 ## What stands in the way
 
 No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
