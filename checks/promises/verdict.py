@@ -61,7 +61,9 @@ class Verdict:
 
 def report(verdicts: dict[str, Verdict]) -> set[str]:
     """Prints a line for each row of the list, and returns the rows that met no case."""
-    rows = re.findall(r"(?m)^\| ([CGPN]\d+) \|", (REPOSITORY / "docs/internals/promises.md").read_text())
+    rows = re.findall(
+        r"(?m)^\| ([CGPN]\d+) \|", (REPOSITORY / "docs/internals/promises.md").read_text()
+    )
     words = {}
     for row in rows:
         words[row], details = _row(row, verdicts)
