@@ -50,7 +50,7 @@ enum Step {
         /// Its lane's quota of transactions a second: about twice its busiest second
         #[arg(long, value_name = "N")]
         tx_per_s: Option<u64>,
-        /// Its lane's quota of megabytes a second, likewise
+        /// Its lane's quota of megabytes a second: about twice its busiest second
         #[arg(long, value_name = "MB")]
         mb_per_s: Option<f64>,
         /// How long gateways must remember an idempotency key. The cluster gets the longest that any founder names
@@ -70,7 +70,7 @@ enum Step {
         /// How many accounts it has. Each is served by gateways of its own
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=64))]
         accounts: u16,
-        /// Make no key to pay with, and list the one in an HSM that has this pkcs11: URI. Repeat it
+        /// Use the signing key with this pkcs11: URI in an HSM, instead of making one. Repeat it
         /// for each further account
         #[arg(long, value_name = "URI", conflicts_with = "accounts")]
         payer_key: Vec<PathBuf>,

@@ -44,10 +44,10 @@ pub struct Args {
     /// Where applications reach it. Off loopback it needs --listen-identity, and --applications or --listen-token-file
     #[arg(long, default_value = "127.0.0.1:7408", value_name = "ADDRESS", value_parser = resolve)]
     listen: SocketAddr,
-    /// The key of the account from which it pays: a file, or the pkcs11: URI of a key in an HSM. Without one it only reads
+    /// The signing key of the account from which it pays: a file, or the pkcs11: URI of a key in an HSM. Without one it only reads
     #[arg(long, value_name = "FILE", requires = "dir", overrides_with = "payer_key")]
     payer_key: Option<PathBuf>,
-    /// Its folder, in which it remembers keys. An empty one is filled from the log
+    /// Its folder, in which it remembers idempotency keys. An empty one is filled from the log
     #[arg(long)]
     dir: Option<PathBuf>,
     /// Cancel a payment once it has been pending for this long, such as 3s or 500ms. One that is on its
@@ -72,14 +72,16 @@ pub struct Args {
     // journal/decisions/gateway/an-audit-log.md.
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
-    /// The most that its folder takes, beside an earlier release's outbox. It then drops old batches, and after those old keys
+    /// The most that its folder takes, beside an earlier release's outbox. At the limit it deletes old batches first, and then expired idempotency keys
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
-    /// For how long its applications may retry. It takes no new key while the charter keeps the account's keys for less
+    /// For how long its applications may retry. It takes no new payment while the charter keeps the
+    /// account's idempotency keys for a shorter time
     #[arg(long, value_name = "HOURS")]
     keep_hours: Option<u32>,
-    /// In a cluster from before 0.3.0: your word that no key of that time will be retried which this folder lacks
+    /// In a cluster from before 0.3.0: declare that no application will retry an idempotency key of
+    /// that time which this folder lacks
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
     /// The memory for payments that have no outcome yet

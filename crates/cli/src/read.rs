@@ -61,7 +61,7 @@ pub struct Args {
     // payment twice. Turn it on to audit the log. See journal/decisions/gateway/exactly-once.md.
     #[arg(long)]
     copies: bool,
-    /// The same, and mark each entry whose bytes are also in the SLOTS slots before it
+    /// Like --copies, and mark each entry whose bytes are also in the SLOTS slots before it
     // Gains a view of plain bytes that were saved twice, which was not measured. Off because it reads and
     // remembers the earlier slots too, and misses a replay after them. Turn it on to audit retries; what must
     // count once should be a payment. See journal/decisions/gateway/exactly-once.md.

@@ -27,7 +27,7 @@ pub struct Args {
     /// The start of the period, as in 2027-01-08T09:00:00.000Z, or a date in UTC
     #[arg(long, value_name = "TIME")]
     since: Timestamp,
-    /// Its end, which is not part of it. An end within the next minute is waited for
+    /// The end of the period, which is not part of it. An end within the next minute is waited for
     #[arg(long, value_name = "TIME")]
     until: Timestamp,
     #[command(flatten)]

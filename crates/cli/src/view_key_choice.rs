@@ -22,7 +22,7 @@ pub struct ViewKeyChoice {
     /// beside a gateway's --payer-key, or else beside the cluster file]
     #[arg(long, env = "TIDELOG_VIEW_KEYS", value_name = "FILE")]
     view_keys: Vec<PathBuf>,
-    /// Go on without any view key, though no sealed payment can then be read
+    /// Go on without any view key, although no sealed payment can then be read
     // Gains the payers, times and positions of a topic for a firm that is no party. Off because a payee that has
     // mislaid its keys would pass over all its payments. Turn it on to audit what everybody can see. See
     // journal/decisions/reading/reading-sealed-payments.md.

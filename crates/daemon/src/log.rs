@@ -22,7 +22,7 @@ pub static STDOUT: LazyLock<Output> = LazyLock::new(|| Output::new(io::stdout(),
 
 /// Adds the count of the log's dropped lines to a daemon's metrics.
 pub fn register(registry: &mut Registry) {
-    let help = "Lines that its log lacks, because nobody took them";
+    let help = "Lines that it dropped, because its standard error was blocked";
     registry.register("log_dropped_lines", help, STDERR.0.dropped.clone());
 }
 

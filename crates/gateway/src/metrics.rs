@@ -71,7 +71,7 @@ impl Metrics {
         let payments = family("payments", help);
         let settled = family(
             "settled",
-            "Keys that this gateway's batches have saved, cancelled or let expire",
+            "Payments that this gateway's batches have saved, cancelled or let expire",
         );
 
         let mut counter = |name, help| {
@@ -79,7 +79,8 @@ impl Metrics {
             registry.register(name, help, counter.clone());
             counter
         };
-        let takeovers = counter("takeovers", "Its takeovers that have counted");
+        let takeovers =
+            counter("takeovers", "How often it has taken over the writing of its account's chain");
         let hedges = counter(
             "hedges",
             "Batches that it has sent again, since they were late, dropped or stale",
@@ -134,27 +135,45 @@ impl Gauges {
             gauge
         };
         Self {
-            can_pay: gauge("can_pay", "1 while a new key would be taken and paid"),
+            can_pay: gauge("can_pay", "1 while it would take and pay a new payment"),
             longest_wait_seconds: gauge(
                 "longest_wait_seconds",
                 "For how long its oldest payment has been pending",
             ),
             halted: gauge("halted", "1 while its disk fails"),
-            full: gauge("full", "1 while its folder is full of keys that are too young to forget"),
+            full: gauge(
+                "full",
+                "1 while its folder is full of idempotency keys that are too young to forget",
+            ),
             writer: gauge("writer", "1 while it is the one that writes its account's chain"),
-            cut_off: gauge("cut_off", "1 once a spare key or a charter has cut its key off"),
+            cut_off: gauge(
+                "cut_off",
+                "1 once a spare key or a charter has cut its signing key off",
+            ),
             behind_seconds: gauge(
                 "behind_seconds",
                 "For how long it has had batches of its account to read",
             ),
-            carrier: gauge("carrier", "The validator that it has last sent a batch, or -1"),
-            carriers: gauge("carriers", "The validators that have its unanswered batches"),
+            carrier: gauge(
+                "carrier",
+                "The id of the validator to which it has last sent a batch, or -1",
+            ),
+            carriers: gauge("carriers", "How many validators have its unanswered batches"),
             unanswered: gauge("unanswered_batches", "Its batches that may still count"),
             pending: gauge("pending", "Payments without an outcome"),
-            pending_bytes: gauge("pending_bytes", "Their memory"),
-            pending_limit_bytes: gauge("pending_limit_bytes", "The limit of that"),
-            disk_bytes: gauge("disk_bytes", "The files of its folder"),
-            disk_batch_bytes: gauge("disk_batch_bytes", "The batches among them, which go first"),
+            pending_bytes: gauge(
+                "pending_bytes",
+                "The memory that payments without an outcome take",
+            ),
+            pending_limit_bytes: gauge(
+                "pending_limit_bytes",
+                "The most memory that payments without an outcome may take",
+            ),
+            disk_bytes: gauge("disk_bytes", "The size of the files in its folder"),
+            disk_batch_bytes: gauge(
+                "disk_batch_bytes",
+                "The size of the batches in its folder, which it deletes first to make room",
+            ),
             disk_limit_bytes: gauge(
                 "disk_limit_bytes",
                 "The limit of its folder, or what the disk allows",
@@ -162,13 +181,16 @@ impl Gauges {
             disk_free_bytes: gauge("disk_free_bytes", "The room on its disk"),
             disk_wait_seconds: gauge(
                 "disk_wait_seconds",
-                "How long the oldest call to its disk has lasted",
+                "How long the oldest unfinished call to its disk has lasted",
             ),
             oldest_time: gauge(
                 "oldest_keys_timestamp_seconds",
-                "When the keys that will be forgotten next were settled, or 0",
+                "When the oldest idempotency keys that it remembers were settled, or 0",
             ),
-            keep_seconds: gauge("keep_seconds", "The least that a key is remembered"),
+            keep_seconds: gauge(
+                "keep_seconds",
+                "For how long it remembers an idempotency key at least",
+            ),
         }
     }
 }

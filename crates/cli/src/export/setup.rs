@@ -61,10 +61,10 @@ pub struct Create {
     /// The file of the cluster whose log they will hold
     #[arg(long, env = "TIDELOG_CLUSTER", default_value = DEFAULT_CLUSTER_FILE, value_name = "FILE")]
     cluster: PathBuf,
-    /// They will hold only the payments with this topic
+    /// Let the tables hold only the payments with this topic
     #[arg(long)]
     topic: Option<String>,
-    /// Where they begin
+    /// The slot at which the tables begin
     #[arg(long, default_value_t = 0, value_name = "SLOT")]
     from: u64,
 }

@@ -34,7 +34,7 @@ const MOST_LOOK_UPS: usize = 16;
     next_help_heading = "Payments, which go through a gateway and count once however often they are sent"
 )]
 pub struct Terms {
-    /// Make it a payment. The same command can then be run again safely. With --lines, each line is a
+    /// Make it a payment with this idempotency key. The same command can then be run again safely. With --lines, each line is a
     /// payment under K/NUMBER, counting from 0
     #[arg(long, value_name = "K")]
     key: Option<String>,

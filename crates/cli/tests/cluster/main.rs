@@ -29,6 +29,7 @@ mod ports;
 mod read_errors;
 mod readers;
 mod receipt_texts;
+mod reference;
 mod refusals;
 mod reloads;
 mod revocations;

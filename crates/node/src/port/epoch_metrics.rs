@@ -8,7 +8,7 @@ use tidelog_api::Membership::{Leaving, Left, Member, Newcomer, Outdated};
 use tidelog_api::Status;
 
 pub fn encode(encoder: &mut DescriptorEncoder, status: &Status) -> fmt::Result {
-    let help = "1 for what the charter makes of it, and 0 for the rest. One that has left may be switched off.";
+    let help = "1 for its standing under the charter, and 0 for the other standings. One that has left may be switched off.";
     let mut family = encoder.encode_descriptor("membership", help, None, MetricType::Gauge)?;
     for membership in [Member, Newcomer, Leaving, Left, Outdated] {
         let value = i64::from(membership == status.membership());

@@ -40,16 +40,15 @@ impl Collector for Members {
                 family.encode_family(&labels)?.encode_gauge(&value(id))
             })
         };
-        family("member_heard", "1 if it is connected and not silent.", &|id| {
+        family("member_heard", "1 if that validator is connected and not silent.", &|id| {
             members[id as usize].fresh_status().is_some().into()
         })?;
-        family("member_accused", "1 if it is proven to lie.", &|id| {
+        family("member_accused", "1 if that validator is proven to lie.", &|id| {
             own.accused.contains(&id).into()
         })?;
-        let help = "1 for an hour after two processes have used its key at once.";
+        let help = "1 for an hour after two processes have used that validator's key at once.";
         family("member_key_used_twice", help, &|id| own.keys_used_twice.contains(&id).into())?;
-        let help =
-            "The share of its quota of bytes or of transactions that its lane has used of late.";
+        let help = "The share of its quota of bytes or of transactions that that validator's lane has recently used.";
         family("member_quota_used_ratio", help, &|id| {
             own.quota_used_percent
                 .get(id as usize)

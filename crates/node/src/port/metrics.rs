@@ -66,7 +66,8 @@ impl Metrics {
         let help =
             "What a transaction spent in each stage, from its arrival until its receipt left";
         registry.register("stage_seconds", help, stage_seconds.clone());
-        let (help, disk_wait_seconds) = ("Age of the oldest call to its disk", Gauge::default());
+        let (help, disk_wait_seconds) =
+            ("How long the oldest unfinished call to its disk has lasted", Gauge::default());
         registry.register("disk_wait_seconds", help, disk_wait_seconds.clone());
         port.register(&mut registry);
         tidelog_daemon::log::register(&mut registry);
@@ -187,22 +188,22 @@ impl Collector for Snapshot {
             ("accused_validators", "Validators proven to lie.", status.accused.len() as f64),
             (
                 "unrestored_slots",
-                "Slots whose chunk it must restore.",
+                "Slots whose chunk it has lost and has yet to restore from its peers.",
                 status.unrestored_slots as f64,
             ),
             (
                 "first_pass",
-                "1 while it counts a slot to restore only because it has yet to end the first pass since its start.",
+                "1 while tidelog_unrestored_slots is above 0 only because the first check of its stores since its start is still running.",
                 status.first_pass.into(),
             ),
             (
                 "disk_was_old",
-                "1 for an hour after its peers showed it promises that its disk does not know.",
+                "1 for an hour after its peers showed that it had started on an old copy of its disk.",
                 status.disk_was_old.into(),
             ),
             (
                 "alarm",
-                "1 if its status has something to tell.",
+                "1 while `tidelog status` shows a warning about it.",
                 f64::from(!status.detail.is_empty()),
             ),
         ];
@@ -216,10 +217,10 @@ impl Collector for Snapshot {
         }
 
         let counters = [
-            ("read_bytes", "Transaction bytes added to its prefix.", status.bytes_read),
+            ("read_bytes", "Bytes of transactions that it has retrieved.", status.bytes_read),
             (
                 "useful_download_bytes",
-                "Bytes from peers that went into batches that were then added to its prefix.",
+                "Bytes from peers that went into the batches that it has retrieved.",
                 status.useful_download_bytes,
             ),
             ("invalid_batches", "Batches that it marked invalid.", status.invalid_batches),
@@ -253,8 +254,10 @@ fn encode_channels(encoder: &mut DescriptorEncoder, channels: &[ChannelTraffic])
                 .encode_counter::<[(&str, &str); 0], _, u64>(&value(channel), None)
         })
     };
-    family("channel_sent_bytes", "Bytes sent to peers.", |it| it.sent_bytes)?;
-    family("channel_received_bytes", "Bytes received from peers.", |it| it.received_bytes)?;
+    family("channel_sent_bytes", "Bytes sent to peers, by channel.", |it| it.sent_bytes)?;
+    family("channel_received_bytes", "Bytes received from peers, by channel.", |it| {
+        it.received_bytes
+    })?;
     family("channel_sent_messages", "Messages sent to peers.", |it| it.sent_messages)?;
     family("channel_received_messages", "Messages from peers.", |it| it.received_messages)?;
     family("channel_writes", "Writes to peers' sockets.", |it| it.writes)?;
@@ -262,7 +265,7 @@ fn encode_channels(encoder: &mut DescriptorEncoder, channels: &[ChannelTraffic])
 }
 
 fn encode_reconnects(encoder: &mut DescriptorEncoder, channels: &[ChannelTraffic]) -> fmt::Result {
-    let help = "Connections made with a peer after the first. Only peers with any are listed.";
+    let help = "Connections made with a peer after the first, by `channel` and `peer`. Only peers with any are listed.";
     let mut family = encoder.encode_descriptor("reconnects", help, None, MetricType::Counter)?;
     for channel in channels {
         for (peer, count) in &channel.reconnects {
