@@ -4,7 +4,7 @@ This page describes 190bdfcc. [Upgrading](../../docs/upgrading.md) has the steps
 
 Earlier releases are named by their commits: 77a5a8b is the last before these fixes, and 710e52e, 9fda282 and c0dfc3d have more and more of them.
 
-77a5a8b against builds with most of [the fixes](../README.md#bugs), in turn, three runs each, on one idle machine of 32 cores with ext4 and the
+77a5a8b against builds with most of [the fixes](../README.md), in turn, three runs each, on one idle machine of 32 cores with ext4 and the
 model's links. The reports were not kept. The main job, with 128 validators, takes many machines and has not been measured since.
 
 | scenario | commit | saved tx/s | p50 ms | p99 ms | missed |

@@ -1,6 +1,6 @@
 # Payments that were unsaved at the end of an overloaded run
 
-[One run](../decisions/gateway/floods-and-lures.md) of `gateways/faults-16` on a crowded machine ended with a fifth of its payments unsaved. That could have been a gateway that hangs, so we repeated it twice, with the dev profile on a shared machine.
+[One run](../decisions/clients/floods-and-lures.md) of `gateways/faults-16` on a crowded machine ended with a fifth of its payments unsaved. That could have been a gateway that hangs, so we repeated it twice, with the dev profile on a shared machine.
 
 | | 32 busy cores | 4 busy cores, and 600 s to settle |
 | --- | --- | --- |

@@ -1,5 +1,7 @@
 # Attacking mirrors and signers
 
+*This page describes commit babd862, which was never released.*
+
 An independent review looked for a way in which a mirror, a signer or a helper causes a wrong answer beyond [G15](../../docs/guarantees.md#against-anybody).
 It read the code against [the proofs](../../docs/internals/proofs.md), and tried what looked promising. It found one such way, and one way to stop a reader.
 

@@ -1,5 +1,7 @@
 # Attacking the shares
 
+*This page describes commit babd862, which was never released.*
+
 liars.md says that whatever a peer makes a validator spend is charged to that peer. An independent review followed each input from the socket on,
 and looked for what the table omits and for bounds that are false.
 

@@ -1,5 +1,7 @@
 # Gateways under faults
 
+*This page describes commit babd862, which was never released.*
+
 **What the first runs of [`faults-16`](../../scenarios/gateways/faults-16.toml) with enough processor time showed, and what was changed.** The final figures are in
 docs/results/gateways.md. The runs on this page had kernel links, on a machine of 32 cores that other work kept full, with priority over that work.
 

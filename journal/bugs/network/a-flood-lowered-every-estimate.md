@@ -4,7 +4,7 @@
 
 **How it showed.** When five liars of 16 began to flood the others, nobody served a download for 7 s.
 
-**Cause.** Every honest downlink is full for the first 3 s. Each validator saw that queue on all its paths out, and its estimate fell from 200 Mbps to about 5. [An earlier attempt](../../decisions/gateway/floods-and-lures.md#the-flood) failed because the real queue flickers.
+**Cause.** Every honest downlink is full for the first 3 s. Each validator saw that queue on all its paths out, and its estimate fell from 200 Mbps to about 5. [An earlier attempt](../../decisions/clients/floods-and-lures.md#the-flood) failed because the real queue flickers.
 
 **Fix.** An uplink remembers what it had shown before a run of queues. For 6 s it returns to that after each queue that all but f peers shared. The limit lets a cluster whose links have all fallen learn so.
 

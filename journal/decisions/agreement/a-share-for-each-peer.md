@@ -1,5 +1,7 @@
 # A share for each peer
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 An independent review tried eight new lies, and each did harm. Four were of one kind: a peer or a client spent something that

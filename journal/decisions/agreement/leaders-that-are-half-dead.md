@@ -1,5 +1,7 @@
 # Leaders that are half dead
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 `floods-16` missed by far: a p99 of 13 s in two runs on a busy machine, where five dead validators cost 2 s. The shares held, and the links

@@ -1,5 +1,7 @@
 # Sealing a batch, and fewer loops
 
+*This page describes commit babd862, which was never released.*
+
 The policy had four loops for when to seal a batch and how large, two measures of a round trip, and three kinds of ban. It could also change
 what the rules read. The figures here are single runs, under [these conditions](../network/slack.md).
 

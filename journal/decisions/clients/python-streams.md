@@ -1,5 +1,7 @@
 # Streaming from Python
 
+*A part of this design is superseded. See [Python's client is the Rust library](python-on-the-rust-library.md).*
+
 ## The problem
 
 The Python package of 0.1 made one HTTP request for each transaction, and saved 38 a second. A bank needs 10,000.

@@ -1,5 +1,7 @@
 # A shared outbox
 
+*This page describes commit babd862, which was never released.*
+
 **Gateways that share an outbox agree on two things for each key, its envelope and its outcome, and each is one conditional write in PostgreSQL.** Two of them carry
 20,000 payments a second with a median of 100 ms. A key takes 120 bytes, where the aim was 100. docs/shared-outbox.md says how to run them.
 

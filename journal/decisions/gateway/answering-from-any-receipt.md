@@ -1,5 +1,7 @@
 # Answering from any receipt, and 100 bytes for a key
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 No run had ever put a gateway through a fault under load, until an independent review did. Saving never waits for downloads, but the gateway did: a payment that
@@ -39,7 +41,7 @@ a digest for each. Now it names the same ones or none.
 
 Four validators that order as slowly as a large cluster does, and one gateway with 50,000 payments a second for 30 s over one gRPC stream. The fault comes after 8 s. One run each, on a machine with
 two to ten times as much work as cores, so take only the large differences. "Backlog" is the time from the end of the cause until no more was pending than usual, to the nearest 2 s. The client's
-[router](judging-by-receipts.md) was rebuilt between the two as well.
+[router](../clients/judging-by-receipts.md) was rebuilt between the two as well.
 
 | fault | longest silence, before | now | backlog, before | now | peak memory, before | now |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |

@@ -1,5 +1,7 @@
 # Choosing a carrier for each batch, and hedging a late one
 
+*A part of this design is superseded. See [A predicted finish for each batch](a-predicted-finish.md).*
+
 ## The problem
 
 A gateway had one carrier at a time, since a batch that was ordered before its predecessor was stale. So one account could bring no more than one lane carries:

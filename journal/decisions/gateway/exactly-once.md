@@ -1,5 +1,7 @@
 # Payments that count once
 
+*This design is superseded. See [The gateway signs a chain, and its folder is a cache](gateway-chain.md).*
+
 ## The problem
 
 An independent review of 0.1 killed a validator after it had *accepted* 1,000 payments. The client failed over, the validator came back,

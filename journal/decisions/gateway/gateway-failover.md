@@ -1,5 +1,7 @@
 # A gateway moves sooner, and without a takeover
 
+*This design is superseded. See [Choosing a carrier for each batch, and hedging a late one](choosing-and-hedging.md).*
+
 [The earlier policy](gateway-pacing.md) made a firm wait 4.5 to 5.2 s when its link dropped, and up to 20 s when its validator's region was lost. The aims are 3.5 s and 3 s.
 **The first was met in one quiet run and is not yet reliable, and the second only [on a quiet machine](#the-lost-region-traced).** We traced each stream of each gateway, with `TIDELOG_LOG=info,tidelog_gateway::driver=trace`.
 

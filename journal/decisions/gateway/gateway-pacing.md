@@ -1,5 +1,7 @@
 # When a gateway moves, and how much it uploads
 
+*This design is superseded. See [Choosing a carrier for each batch, and hedging a late one](choosing-and-hedging.md).*
+
 [gateway-failover](gateway-failover.md) has since changed when a chain moves, and has newer figures.
 
 A chain uses one carrier at a time, and a move with more than four batches under way costs a takeover. The design called this

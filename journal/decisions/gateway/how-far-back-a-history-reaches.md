@@ -1,5 +1,7 @@
 # How far back a gateway's history reaches
 
+*A part of this design is superseded. See [Keys age by beats, and the charter says for how long](keys-age-by-beats.md).*
+
 ## The problem
 
 Independent tests made gateways pay twice in nine ways that had one cause. To call a key new, a gateway checked where its history ended, and never where it began.

@@ -1,5 +1,7 @@
 # Leaving a collapsed lane
 
+*This design is superseded. See [Choosing a carrier for each batch, and hedging a late one](choosing-and-hedging.md).*
+
 **When a firm's link falls to 10 Mbps, its gateway stops signing, asks four near validators at once, and fills its link with batches as large as its turns call for. The drop at 128 then kept its bounds in three runs of three.**
 
 ## The problem

@@ -1,5 +1,7 @@
 # Old, copied and lost outboxes
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 The outbox is the only record of which keys are taken. An independent review made a gateway pay twice, without a word, in four ways: on an empty folder, on a

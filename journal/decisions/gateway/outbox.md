@@ -1,5 +1,7 @@
 # The gateway's outbox
 
+*This design is superseded. See [The gateway signs a chain, and its folder is a cache](gateway-chain.md).*
+
 ## The problem
 
 In 0.1 a client that failed over had each of 1,000 payments in the log twice. [Envelopes](../../../docs/payments.md) mend that, but only for a

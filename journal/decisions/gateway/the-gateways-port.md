@@ -1,5 +1,7 @@
 # The gateway's port
 
+*This page describes commit babd862, which was never released.*
+
 An independent review used the gateway as a bank would, and then as an attacker. This page has the decisions that followed about
 who may talk to it and how. All figures are from one machine of 32 cores that other work kept at a load of 50 to 240, in the dev profile. They show
 large differences, and no small ones.

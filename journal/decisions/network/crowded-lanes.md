@@ -1,5 +1,7 @@
 # Crowded lanes
 
+*A part of this design is superseded. See [Lanes at the speed of the link](lanes-at-the-speed-of-the-link.md).*
+
 **The slowest payments were in lanes that nearly filled their uplinks, and yet kept up. Such a lane now offers to fewer voters, and tells its gateways to look for room.**
 
 ## The problem

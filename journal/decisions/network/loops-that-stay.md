@@ -1,5 +1,7 @@
 # The loops that stay
 
+*This page describes commit babd862, which was never released.*
+
 **The problem.** The aim was at most 15 feedback loops, by deleting each one whose removal costs under 10% in every case.
 [The list](../../../docs/internals/tuning.md) had 22, and for several of them its figures were old, or showed little. The simulator could not help, since
 its links had no rate and it did not run the pacing.

@@ -1,5 +1,7 @@
 # Owners that overflowed their own uplinks
 
+*A part of this design is superseded. See [Lanes at the speed of the link](lanes-at-the-speed-of-the-link.md).*
+
 **The problem.** At 128 validators a batch from North America took about 375 ms to its block on even links, and about 420 on the swinging links of `firms-128`, although its own owner's link was fast.
 
 **A wrong guess** was that owners leave thin voters out (D2), who then cannot vouch for early tips. The records say no: all but one or two voters got nearly every chunk.

@@ -1,6 +1,6 @@
 # A peer that sends garbage is soon as good as dead
 
-**The problem.** In `liars/floods-16`, readers waited 5 to 8 s when a flood began. [Not reading a flooder](../gateway/floods-and-lures.md) leaves it its bursts and the kernel's buffers, which fill every downlink for 3 s.
+**The problem.** In `liars/floods-16`, readers waited 5 to 8 s when a flood began. [Not reading a flooder](../clients/floods-and-lures.md) leaves it its bursts and the kernel's buffers, which fill every downlink for 3 s.
 
 Now the first bytes that are no message close all three of that peer's connections (M5). So does anything that gets it ignored. These runs had kernel links on a quiet machine, and the bounds are 3,000 and 5,000 ms.
 

@@ -1,5 +1,7 @@
 # Slack
 
+*This page describes commit babd862, which was never released.*
+
 At 128 validators on the kernel's TCP, the median wait was twice as long when everybody downloaded the log as when nobody did. Ordering
 is meant not to run at the pace of downloads, so something was wrong.
 

@@ -1,5 +1,7 @@
 # Testing idle links
 
+*This design is superseded. See [Lanes at the speed of the link](lanes-at-the-speed-of-the-link.md).*
+
 **An idle validator times a burst of padding to its neighbours every 3 s. That costs 1% of its link, and tells gateways where there is room.**
 
 ## The problem

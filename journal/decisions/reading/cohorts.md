@@ -1,5 +1,7 @@
 # Cohorts, and not looking back twice
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 A reader that starts in the middle must look for earlier copies of each payment, back to where its validity began. After [late-readers](late-readers.md), two things were left.

@@ -1,5 +1,7 @@
 # Late readers, and looking back
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 An independent review started sixteen payees late. A validator made each slot's topic index anew from the whole batch, for each of them, at 170 MB/s

@@ -1,5 +1,7 @@
 # Results that come late
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 An independent review of `77a5a8b` made honest validators disagree for good about a clean batch. It took four steps.

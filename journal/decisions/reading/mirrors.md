@@ -1,5 +1,7 @@
 # Mirrors
 
+*This page describes commit babd862, which was never released.*
+
 **Reads go to nodes that have fast links and no vote. The alternative, mailboxes, would have made every owner sort and serve its batches by recipient.**
 
 ## The problem

@@ -1,5 +1,7 @@
 # Signers
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 A read by topic was proven by a checkpoint, which takes f + 1 validators that have downloaded the slot. The log grows at 300 Mbps, and the 43rd best downlink of the

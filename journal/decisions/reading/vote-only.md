@@ -1,5 +1,7 @@
 # Members that only vote
 
+*A part of this design is superseded. See [Ending releases](../storage/ending-releases.md).*
+
 **The problem.** Every validator downloaded the log, even one whose link could never carry it and whose firm had
 no use for it. That spends its peers' uplinks, and raises lag alarms that nobody can act on.
 

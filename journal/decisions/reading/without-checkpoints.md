@@ -1,5 +1,7 @@
 # Reads and receipts without checkpoints
 
+*This page describes commit babd862, which was never released.*
+
 **A client judges a liar's batch for itself, in a read and in a receipt, and any node rebuilds one batch to give a receipt. A checkpoint is now only for those who ask for one.**
 
 ## The problem

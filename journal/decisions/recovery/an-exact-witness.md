@@ -1,5 +1,7 @@
 # An exact witness
 
+*A part of this design is superseded. See [Two writes of the witness](two-writes-of-the-witness.md).*
+
 **Every validator has a witness, and no vote leaves before the witness has its stamp. A witness that has lost its note vouches for nothing.** This reverses the main choice of [the-witness](the-witness.md).
 
 ## The problem

@@ -1,5 +1,7 @@
 # The witness, and folders that are copies
 
+*A part of this design is superseded. See [An exact witness](an-exact-witness.md).*
+
 ## The problem
 
 An independent review put validators' folders back with `cp`. With two of four, one position got two receipts. With all four, saved data was gone and no alarm was raised.

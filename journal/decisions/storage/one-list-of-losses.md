@@ -1,5 +1,7 @@
 # One list of losses
 
+*This page describes commit babd862, which was never released.*
+
 ## The problem
 
 A validator that has lost a chunk counts among the f until it has it back. Operators replace the next disk when

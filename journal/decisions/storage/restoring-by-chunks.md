@@ -1,5 +1,7 @@
 # Restoring by chunks
 
+*This page describes commit babd862, which was never released.*
+
 **A validator that has lost its disk fetches its own chunks, and not the log. To make that safe, every voter now keeps a share of each batch for ever, so releases and recodings are gone.**
 
 ## The problem

@@ -1,5 +1,7 @@
 # Budgets, the archive, and a start that does not depend on the log's length
 
+*A part of this design is superseded. See [A catalogue for the archive](a-catalogue-for-the-archive.md).*
+
 **The problem.** A chunk is stored before its batch has a slot, and is asked for by slot, perhaps from
 the archive. A day has 11 million slots, and neither memory nor a start may grow with them.
 

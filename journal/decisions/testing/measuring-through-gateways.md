@@ -1,5 +1,7 @@
 # Measuring through real gateways
 
+*This page describes commit babd862, which was never released.*
+
 **The problem.** A bank's applications pay through `tidelog gateway`, and no figure of ours had gone through it. What the lab called
 gateways were clients of the library. An independent review ran the real one under load, and found that one hung validator stopped it for minutes.
 

@@ -1,5 +1,7 @@
 # Agreed time, and statements
 
+*A part of this design is superseded. See [The clock rules of protocol 5](the-clock-rules.md).*
+
 ## The problem
 
 A bank closes its day with a statement, and the log had only slots. Nobody could ask for the payments from 09:00 to 17:00, or show an auditor that a list of them is complete.

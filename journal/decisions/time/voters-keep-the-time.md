@@ -1,5 +1,7 @@
 # Voters keep stale times out of the log
 
+*This design is superseded. See [The clock rules of protocol 5](the-clock-rules.md).*
+
 ## The problem
 
 A stall leaves the log's time behind, and the first entries after it [were backdated](../../bugs/time/a-payment-backdated-by-a-stall.md). The first fix had the carrier hold payments until the time had caught up.

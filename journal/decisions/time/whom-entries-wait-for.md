@@ -1,5 +1,7 @@
 # Whom entries wait for
 
+*This design is superseded. See [The clock rules of protocol 5](the-clock-rules.md).*
+
 **Entries wait for the latest minute that more than half of the validators may yet name. That is worked out at each look, and not remembered.**
 
 ## The problem

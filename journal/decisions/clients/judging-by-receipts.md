@@ -1,7 +1,9 @@
 # Judging validators by their receipts
 
+*This page describes commit babd862, which was never released.*
+
 A gateway **judges a validator only by the receipts that it gets, and when.** What a validator says of itself can lose it load, and
-cannot win it trust or time. This replaces the loss detection, the budget and the choice of spares in [failover](../clients/failover.md). The rule is at the
+cannot win it trust or time. This replaces the loss detection, the budget and the choice of spares in [failover](failover.md). The rule is at the
 top of [routing/mod.rs](../../../crates/client/src/routing/mod.rs), and its constants are [in one file](../../../crates/client/src/routing/parameters.rs).
 
 ## The problem
@@ -85,7 +87,7 @@ We do not know why: the two builds differed in more than their routers.
 ## Wrong guesses
 
 - **Deleting the claim about links is not enough.** We hoped that receipts would show which spares are thin. In the model they did, but only
-  after each gateway had tried each, and 9% of an overload went to them. [Last time](../clients/failover.md#wrong-guesses) that cost a sixth of the throughput, since a
+  after each gateway had tried each, and 9% of an overload went to them. [Last time](failover.md#wrong-guesses) that cost a sixth of the throughput, since a
   quorum needs the votes of some thin links. So the comparison moved to where it is safe.
 - **The budget cannot go.** With bans alone, validators that kept dying caused 160,000 repeats where 108,000 are allowed.
 - **A ban must not be absolute.** A spare that refuses is banned, or two liars could pass a transaction to and fro for ever. In an

@@ -1,0 +1,19 @@
+# Agreement: bugs
+
+Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/agreement/README.md) may have replaced the fix.
+The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
+
+- [A batch from before a lowered quota held its lane (partly open)](lowered-quota-holds-a-lane.md)
+- [A tiny mended batch costs far more than its size (partly open)](tiny-mended-batches.md)
+- [A validator 1.1 s away fell behind without end](distant-validator.md)
+- [A validator on a link that votes alone filled gave no receipts](receipts-on-a-thin-link.md)
+- [A validator on a new disk stopped fetching old blocks](backfill-that-stops.md)
+- [A validator said that it lacked a quorum that it had](a-quorum-said-to-be-missing.md)
+- [A validator that was often cut off got nothing into the log](offers-after-a-reconnect.md)
+- [After an outage, the search for blocks waited for a peer that stayed down](search-that-waited-for-a-dead-peer.md)
+- [An asynchronous view needed a stale cut](stale-cut-in-a-bare-quorum.md)
+- [Liars could fill the ordering thread with signature checks](signature-checks-without-a-budget.md)
+- [One liar slowed backfilling to a block a second](liar-paces-backfilling.md)
+- [Submissions waited in silence for the retry cache](silent-wait-for-the-retry-cache.md)
+- [Two members with keys that cancel halted the log](keys-that-cancel.md)
+- [Validators that could not vote were counted as voters](voters-were-miscounted.md)

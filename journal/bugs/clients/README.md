@@ -1,0 +1,56 @@
+# Clients: bugs
+
+Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/clients/README.md) may have replaced the fix.
+The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
+
+- [A client timed out on its rate, and was not told why (partly open)](silent-waits-for-a-rate.md)
+- [A damaged proof locked a token out](damaged-proof-locks-a-token-out.md)
+- [A frozen database held the exporter for ever](a-frozen-database.md)
+- [A liar wrote to the terminal, and decided what `status` exits with](a-liar-at-the-terminal.md)
+- [A member named like another's id got its token](name-like-an-id.md)
+- [A payment waited out its timeout on a dead connection](call-outlived-by-a-dead-connection.md)
+- [A reload asked for a restart that then failed](reload-asked-for-a-restart-that-failed.md)
+- [A reload said `applied` of changes that it ignored](reload-said-applied-of-a-path-and-a-name.md)
+- [A restore under `export --follow` booked payments twice](export-undoes-a-restore.md)
+- [A revoked client stayed in while the key file was unreadable](revoked-client-while-keys-are-unreadable.md)
+- [A slow trigger stopped the exporter for good](a-slow-trigger-stops-the-exporter.md)
+- [A survivor's export passed for complete while it was still downloading](export-that-passed-for-complete.md)
+- [A token that was shown to every validator](a-token-shown-to-all.md)
+- [A validator cut off a client that kept to its window](small-frames-at-a-validator.md)
+- [A validator said "paid" to a gateway's client](validator-took-a-payment.md)
+- [An export of an empty topic looked complete](export-of-an-empty-topic.md)
+- [An exporter followed a fork of the log](exporter-follows-a-fork.md)
+- [An exporter of one topic could miss a fork](topic-exporter-misses-a-fork.md)
+- [An exporter that was frozen in a `COPY` held up its spare](an-exporter-frozen-in-a-copy.md)
+- [An exporter waited for a right that it never had](exporter-waits-for-a-right-it-never-had.md)
+- [Answers that filled a client's memory](answers-that-filled-the-memory.md)
+- [Building an index ended the exporter](an-index-ends-the-exporter.md)
+- [Clients give up an upload that is still moving (open)](clients-give-up-thin-uploads.md)
+- [Clients that ignored their windows held up the others](clients-that-ignore-their-windows.md)
+- [Errors quoted secrets](errors-quoted-secrets.md)
+- [Errors quoted secrets that were given as paths or URLs](secrets-in-paths-and-urls.md)
+- [One client's retries jammed a validator](retries-jam-a-validator.md)
+- [One failed read locked an open port until the next restart](failed-read-locked-the-port.md)
+- [One hung spare made a Python follower fall behind without end](a-hung-spare-and-python.md)
+- [One liar hung or steered the Python client](a-liar-and-python-s-http.md)
+- [One port's certificate vouched for every port](one-certificate-for-every-port.md)
+- [Python accepted a statement that `verify` refused](python-accepts-a-malformed-statement.md)
+- [Python gave a token to validator 0 if none was named](token-for-validator-0.md)
+- [Python paid only the tail of an iterator](python-paid-the-tail-of-an-iterator.md)
+- [Python took a list for a topic](list-taken-for-a-topic.md)
+- [Python took a proxy's error for the server's refusal](proxy-taken-for-the-server.md)
+- [Python took an answer that broke off in its headers for a lie](answer-cut-in-its-headers.md)
+- [Python took odd statements that Rust refuses](odd-statements-in-python.md)
+- [Python's `Gateway` sent its token in the clear](python-token-in-the-clear.md)
+- [Python's current read through a gateway ignored its timeout](python-current-read-waits-for-ever.md)
+- [Revoking the last client opened a port, or failed](last-client-revoked.md)
+- [Survivors said ready though more than f validators did not vote](ready-without-voters.md)
+- [The export ended before a restore had brought back the key that its trigger needs](export-ended-before-a-restore-brought-a-key.md)
+- [The export guessed when a restore was over](an-export-guessed-the-end-of-a-restore.md)
+- [The export took a new server's tables for the old ones, and waited for a renamed trigger](export-took-a-new-server-for-the-old.md)
+- [The export went on after its rows alone were restored](export-went-on-behind-old-rows.md)
+- [The export wrote into a database that was half restored](an-export-into-a-half-restored-database.md)
+- [The exporter blamed the password for a certificate](exporter-blames-the-password.md)
+- [The exporter refuses three rare kinds of certificate (partly open)](exporter-refuses-rare-certificates.md)
+- [With its home down, a client sent nothing for a minute after a stall](all-validators-disbelieved.md)
+- [`read` printed Unicode's line separators as they were](unicode-line-separators-in-read.md)

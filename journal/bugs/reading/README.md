@@ -1,0 +1,61 @@
+# Reading: bugs
+
+Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/reading/README.md) may have replaced the fix.
+The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
+
+- [A change of `agree` stopped a payee's statements](changed-agree-stopped-statements.md)
+- [A current page that was cut short](current-page-cut-short.md)
+- [A follower never again asked a validator that had once only voted](follower-and-a-former-voter.md)
+- [A follower with a period misjudged errors](follower-with-a-period-misjudges-errors.md)
+- [A full page ended a stale read as if it were complete](full-page-hides-a-false-end.md)
+- [A gateway stopped reading when its only mirror had dropped the last slot read](only-mirror-dropped-the-last-slot.md)
+- [A large receipt never arrived on a thin link](large-receipts-on-a-thin-link.md)
+- [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
+- [A late task split honest validators on a clean batch](late-task-splits-validators.md)
+- [A liar that trickled a receipt could hold a client for ever](liar-that-trickles.md)
+- [A limited read pointed past a slot that it had cut short](limited-read-skipped-the-rest-of-a-slot.md)
+- [A look back began anew at each restart](look-back-begins-anew.md)
+- [A lost request was waited for as long as the outage had lasted](lost-request-waited-for.md)
+- [A mirror forgot its `--from`](a-mirror-forgot-its-first-slot.md)
+- [A mirror raised no alarm at a fork of the log](mirror-follows-a-fork.md)
+- [A mirror's barrier did not pass for three minutes](a-mirrors-barrier-did-not-pass.md)
+- [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
+- [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
+- [A read ended where the log had ended at an earlier request](old-prefix-in-a-page.md)
+- [A reader with a rate got tiny thinned slots at a few percent of it](recalls-charged-for-their-room.md)
+- [A reader with another list of payers named the wrong payer](reader-names-the-wrong-payer.md)
+- [A removed mirror stayed ready](removed-mirror-stayed-ready.md)
+- [A removed mirror's client kept its access](removed-mirrors-client-kept-access.md)
+- [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
+- [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
+- [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
+- [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
+- [A true statement stopped verifying when its mirrors were replaced](statement-needed-its-mirrors.md)
+- [A validator that had not caught up said that the log ends early](answers-before-catching-up.md)
+- [A verified read stopped at an archived unclean batch](archived-unclean-batch.md)
+- [An answer to an earlier process made an honest batch invalid](late-answer-after-restart.md)
+- [Each page of a payee waited for a hung home](each-page-waited-for-a-hung-home.md)
+- [Followers that ended by themselves](followers-that-ended.md)
+- [Four liars stopped a validator from serving downloads](greedy-archive-requests.md)
+- [Large pages never arrived on a thin link](large-pages-on-a-thin-link.md)
+- [Late readers of a topic never caught up (partly open)](late-readers-of-a-topic.md)
+- [Lying mirrors hid unsigned payments](mirrors-hid-unsigned-payments.md)
+- [One answer of a liar took 2 GB](answer-takes-gigabytes.md)
+- [One large bad batch made every later one dear](large-proof-read-again.md)
+- [One liar could hold up a reader by giving the same chunk for ever](repeated-stand-in-chunk.md)
+- [One read by topic made a gateway's reads of the whole log wait for checkpoints](whole-reads-waited-for-checkpoints.md)
+- [One reader of thinned slots held up the others (partly open)](recalls-without-turns.md)
+- [Readers of a bucket that hung held up every other client](readers-of-a-hung-bucket.md)
+- [Readers that looked back at once blocked all reads of a gateway](look-backs-that-blocked-their-connection.md)
+- [Readers timed out while they waited for their rate, and each retry was charged again](readers-that-timed-out-on-their-rate.md)
+- [Reads of slots that nobody could serve held up all other old reads](lost-slots-took-all-recalls.md)
+- [Reads that a liar drew out](reads-drawn-out-by-a-liar.md)
+- [The count of ready mirrors ignored membership](too-few-mirrors-ignored-membership.md)
+- [True answers, given just in time, held up reading](answers-just-in-time.md)
+- [Two verifiers that differed](verifiers-that-differed.md)
+- [`set-mirrors` locked a validator out of its cluster file](set-mirrors-changed-the-owner.md)
+- [`set-mirrors` removed nobody, in silence](set-mirrors-removed-nobody.md)
+- [`submit --lines --receipt` failed once a charter had set `agree`](compact-receipts-after-agree.md)
+- [`verify` confirmed a statement with fewer signers than its user had asked for](verify-dropped-the-chosen-agree.md)
+- [`verify` refused a receipt with a byte order mark](receipt-with-a-byte-order-mark.md)
+- [`verify` trusted a mirror that a charter had removed](verify-trusted-a-removed-mirror.md)

@@ -1,0 +1,28 @@
+# Time: bugs
+
+Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/time/README.md) may have replaced the fix.
+The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
+
+- [A busy peer's questions about clocks got no answers](clock-questions-shared-a-budget.md)
+- [A clock that leapt to and fro paused saving at every leap](flapping-clock-paused-saving.md)
+- [A hung disk used up the voters' wait for the time](a-hung-disk-used-up-the-wait-for-time.md)
+- [A late clock that kept stepping stopped all saving](a-stepping-late-clock-stopped-saving.md)
+- [A late correction of a clock was doubted for minutes, though peers knew better](late-correction-was-doubted-for-minutes.md)
+- [A needed clock that was seconds late paused saving in each minute](slightly-late-clock-paused-saving.md)
+- [A new cluster believed any clock at once](founded-on-wrong-clocks.md)
+- [A payment after a stall was backdated](a-payment-backdated-by-a-stall.md)
+- [A read of a finished period ended early](finished-period-ends-early.md)
+- [A short stall soon after the voters had given up backdated entries](short-stall-after-giving-up.md)
+- [A stall left lanes unable to tick](a-stall-left-lanes-unable-to-tick.md)
+- [A statement gave a time to a payment that has none](untimed-payment-in-a-statement.md)
+- [A stopped validator's false tick moved the time by a year](a-stopped-validators-false-tick.md)
+- [A voter that alone waited for the time held up a view, and in vain](lone-waiter-held-up-a-view.md)
+- [After 1,024 takeovers, a counter of 0.3.0 looks like a statement](counter-of-0.3.0-carries-into-a-statement.md)
+- [Clocks that were set right backdated payments](corrected-clocks-backdated-payments.md)
+- [Clocks that were wrong for seconds moved the log's time for a year](wrong-clocks-moved-the-time-for-good.md)
+- [Entries got past the carrier's wait for the time](the-carriers-hold-had-holes.md)
+- [False ticks added up in a stall](false-ticks-added-up-in-a-stall.md)
+- [Full chunk stores used up the voters' wait for the time](full-chunk-stores-used-up-the-wait-for-time.md)
+- [Slow views outlasted the wait for a cut with the ticks](slow-views-outlasted-the-wait-for-a-cut.md)
+- [Small steps of the clocks lifted the wait for the time](small-steps-lift-the-wait-for-time.md)
+- [Voters that had given up did not wait for a corrected clock](given-up-voters-ignored-corrected-clocks.md)
