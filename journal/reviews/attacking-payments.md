@@ -73,6 +73,6 @@ These were attacked by reading the code against the rules, and no tests were add
 ## What is left
 
 - A payment that a gateway sent once is answered from its receipt. If a liar has put a copy before it, readers see that position. To exclude that, every answer would have to wait for f + 1 downloads.
-- A follower stays with a liar that trickles, as [payments.md](../../docs/payments.md#what-a-lying-server-can-leave-out) says.
+- A follower stays with a liar that trickles, as [payments.md](../../docs/payments.md#reading-by-topic) says.
 - A lane full of topics still costs each downloading validator most of a core at the default quota. Only a lower quota of transactions bounds that.
 - A thief that learns the owner's process id from a lying peer, or shows 32 new ids before the owner is back, is not noticed by rule M7.

@@ -5,7 +5,7 @@ A fourth report, of [delays that keep growing](../network/growing-delays.md), wa
 
 ## Liars can make a slow lane's payments expire
 
-Within their quotas they can [shorten a payment's life](../../../docs/payments.md#before-the-cut-over) to under a minute, and a lane that takes longer has all its payments expire.
+Within their quotas they can [shorten a payment's life](../../../docs/upgrading.md#unsigned-payments) to under a minute, and a lane that takes longer has all its payments expire.
 
 The lane is not starved: its batches are ordered however late they are, and their bytes are saved (G5). That a payment is ordered *before it expires* is
 [expressly not promised](../../../docs/guarantees.md), and no system without a bound on delays could promise it. What is promised holds: a gateway's key "becomes `saved` or `expired`", the latter only on proof,
@@ -13,7 +13,7 @@ and an expired payment never counts (G13). So the payer can safely pay again, th
 
 ## Payees can fall behind
 
-A verified read by topic [waits for f + 1 downloads](../../../docs/payments.md#limits). At 128 validators on swinging links, a payee at the best one had a p99 of 41 s, and it grew.
+A verified read by topic [waits for f + 1 downloads](../../../docs/payments.md#reading-by-topic). At 128 validators on swinging links, a payee at the best one had a p99 of 41 s, and it grew.
 
 G14 promises that such a read is complete, and says that "the proof waits until f + 1 validators have downloaded those slots". No read has a deadline, and a validator may delay one.
 Each slot is still served in the end (G10), a current read is never stale (G4), and saving does not wait. The wait cannot be shorter: f signers may all lie, and only those who have a batch can sign its index.
