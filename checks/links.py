@@ -20,6 +20,8 @@ ROOT = Path(__file__).resolve().parents[1]
 # The plugin names the anchors of headings as GitHub does.
 MARKDOWN = MarkdownIt("commonmark").enable("table").use(anchors_plugin, max_level=6)
 WHOLE_PATH = re.compile(r"(?<![\w-])(?<!\./)(?:docs|journal)/[\w./-]+\.md(?:#[\w-]+)?")
+# Another project's address may have such a path in it.
+ADDRESS = re.compile(r"https?://\S+")
 
 
 @functools.cache
@@ -36,6 +38,7 @@ def links(markdown: str) -> Iterator[tuple[int, str]]:
 
 
 def whole_paths(text: str) -> Iterator[tuple[int, str]]:
+    text = ADDRESS.sub("", text)
     for it in WHOLE_PATH.finditer(text):
         yield text.count("\n", 0, it.start()) + 1, it[0]
 
@@ -69,4 +72,4 @@ def faults() -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(faults()) or None)
+    sys.exit("\n".join(dict.fromkeys(faults())) or None)
