@@ -15,6 +15,7 @@ tests:
             exp_annotations:
               summary: "bad does not answer"
               description: "Until it is back it counts as one of the f. Start it again on the same disk."
+              runbook: docs/runbooks/validator.md#tidelogdown
 
   - name: a validator that cannot write
     interval: 1m
@@ -29,6 +30,7 @@ tests:
             exp_annotations:
               summary: "bad cannot write, and has stopped voting"
               description: "`tidelog status` says why. It resumes by itself once its disk has room."
+              runbook: docs/runbooks/disk-faults.md#tideloghalted
 
   - name: a chunk store that stays full, but not a moment without room
     interval: 1m
@@ -43,6 +45,7 @@ tests:
             exp_annotations:
               summary: "bad has no room for chunks, and has stopped voting for batches"
               description: "Its archive takes nothing, and its log says why. It resumes by itself once that works."
+              runbook: docs/runbooks/disk-full.md#tidelogchunkstorefull
 
   - name: a full disk whose writes seldom fail, but not a moment without room
     interval: 30s
@@ -56,7 +59,8 @@ tests:
           - exp_labels: { instance: bad, severity: page }
             exp_annotations:
               summary: "The disk of bad is all but full"
-              description: 'It halts at each write that does not fit. See "Disks" in docs/operations.md.'
+              description: 'It halts at each write that does not fit.'
+              runbook: docs/runbooks/disk-full.md#tidelogdiskfull
 
   - name: halts that are seconds or hours apart, but not one passing error
     interval: 1m
@@ -73,10 +77,12 @@ tests:
             exp_annotations:
               summary: "often has halted again"
               description: "Its disk fails some writes, and it stops voting each time. Its log says why."
+              runbook: docs/runbooks/disk-faults.md#tideloghaltsagain
           - exp_labels: { instance: seldom, severity: page }
             exp_annotations:
               summary: "seldom has halted again"
               description: "Its disk fails some writes, and it stops voting each time. Its log says why."
+              runbook: docs/runbooks/disk-faults.md#tideloghaltsagain
 
   - name: halts that are days apart
     interval: 1m
@@ -102,6 +108,7 @@ tests:
             exp_annotations:
               summary: "bad has seen no block for 2m 0s"
               description: "If other members see the same, more than f validators are away. If not, this one is cut off."
+              runbook: docs/runbooks/log-stalled.md#tidelogstalled
 
   - name: a bare quorum of peers or of voters, but not one more
     interval: 1m
@@ -122,10 +129,12 @@ tests:
             exp_annotations:
               summary: "bad has no peer to spare"
               description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
+              runbook: docs/runbooks/log-stalled.md#tidelogquorumatrisk
           - exp_labels: { instance: beside-an-abstainer, severity: page }
             exp_annotations:
               summary: "beside-an-abstainer has no peer to spare"
               description: "One more loss stops the log here. The status page shows who is unreachable or does not vote."
+              runbook: docs/runbooks/log-stalled.md#tidelogquorumatrisk
 
   - name: a long start, but not a short recovery or a newcomer that waits for its epoch
     interval: 1m
@@ -142,6 +151,7 @@ tests:
             exp_annotations:
               summary: "bad is still starting"
               description: "It needs answers from a quorum of its peers before it may vote again."
+              runbook: docs/runbooks/validator.md#tidelognotvoting
 
   - name: a newcomer whose epoch does not come, but not one that gets its seat
     interval: 1m
@@ -156,6 +166,7 @@ tests:
             exp_annotations:
               summary: "bad still waits for its charter"
               description: If that has passed, this node is cut off from the members' peer ports, and its seat has no vote. If not, submit it or stop the node.
+              runbook: docs/runbooks/members.md#tidelognewcomerwaits
 
   - name: a lag that grows, but not one that shrinks
     interval: 1m
@@ -170,6 +181,7 @@ tests:
             exp_annotations:
               summary: "bad is 20m 0s behind, and losing ground"
               description: "Its link is slower than the log. It still votes and saves, but refuses current reads."
+              runbook: docs/runbooks/load.md#tidelogfallingbehind
 
   - name: slow saves
     interval: 1m
@@ -187,6 +199,7 @@ tests:
             exp_annotations:
               summary: "bad takes 10.9s for its slowest saves"
               description: "Compare its uplink with what it is offered, and look at its disk's fsync time."
+              runbook: docs/runbooks/load.md#tidelogsavingslowly
 
   - name: a quarter refused, but not a hundredth
     interval: 1m
@@ -203,6 +216,7 @@ tests:
             exp_annotations:
               summary: "bad refuses 25% of submissions"
               description: "It is offered more than its link or its lane's quota allows. Spread the clients."
+              runbook: docs/runbooks/load.md#tidelogrefusingload
 
   - name: a restoration that stands still, but not one that advances
     interval: 1m
@@ -220,6 +234,7 @@ tests:
             exp_annotations:
               summary: "bad is not restoring the chunks that it lost"
               description: "For those batches it counts as one of the f. Check its downlink and its archive."
+              runbook: docs/runbooks/disk-faults.md#tidelogchunksnotrestored
 
   - name: a proven liar, by name
     interval: 1m
@@ -234,6 +249,7 @@ tests:
             exp_annotations:
               summary: "bad holds signed proof that acme-1 lied"
               description: "Tell its firm. The log is safe while the liars number at most f."
+              runbook: docs/runbooks/misbehaviour.md#tidelogliarproven
 
   - name: a key that is used twice, at once and by name
     interval: 1m
@@ -248,6 +264,7 @@ tests:
             exp_annotations:
               summary: "Two processes use the key of acme-1"
               description: "Its firm must find the second and stop it. If that is not its own, the key is stolen."
+              runbook: docs/runbooks/misbehaviour.md#tidelogkeyusedtwice
 
   - name: promises that the disk did not know
     interval: 1m
@@ -262,6 +279,7 @@ tests:
             exp_annotations:
               summary: "The key of bad has made promises that its disk did not know"
               description: "Unless you have put back an older disk, another process has used its key."
+              runbook: docs/runbooks/misbehaviour.md#tidelogdiskwasold
 
   - name: a lane that stays at its quota despite a dip, but not one with a short peak
     interval: 1m
@@ -276,6 +294,7 @@ tests:
             exp_annotations:
               summary: "The lane of acme-1 lives at its quota"
               description: "Ask its firm. Either its clients are waiting and it needs more, or it fills the log with junk."
+              runbook: docs/runbooks/load.md#tideloglaneatquota
 
   - name: a note that lasts, but not one that passes
     interval: 1m
@@ -290,6 +309,7 @@ tests:
             exp_annotations:
               summary: "bad has something to tell"
               description: "Such as an archive that is down, or a damaged file. `tidelog status` has its words."
+              runbook: docs/runbooks/validator.md#tidelogalarm
 
   - name: a certificate that is rejected
     interval: 1m
@@ -304,6 +324,7 @@ tests:
             exp_annotations:
               summary: "Clients reject the certificate of bad"
               description: "It has expired, or is not made for a server. The log says which. Replace it, and reload."
+              runbook: docs/runbooks/certificates.md#tidelogcertificaterejected
 
   - name: a certificate that expires tomorrow, but not a later one or none
     interval: 1m
@@ -319,6 +340,7 @@ tests:
             exp_annotations:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and reload."
+              runbook: docs/runbooks/certificates.md#tidelogcertificateexpires
 
   - name: a clock that stays in doubt, but not one that its peers soon second
     interval: 1m
@@ -333,6 +355,7 @@ tests:
             exp_annotations:
               summary: "bad doubts its clock"
               description: "Correct that machine's clock. If it is right, run `tidelog clock confirm` there."
+              runbook: docs/runbooks/clocks.md#tidelogclockindoubt
 
   - name: a clock that is a second late, but not one that is a little fast
     interval: 1m
@@ -347,6 +370,7 @@ tests:
             exp_annotations:
               summary: "The clock of bad differs from those of its peers"
               description: "Check NTP there. From half a second on, its votes wait or its batches do."
+              runbook: docs/runbooks/clocks.md#tidelogclockisoff
 
   - name: a log whose time stands still, but not one that keeps time or has none
     interval: 1m
@@ -362,6 +386,7 @@ tests:
             exp_annotations:
               summary: "The log's time at bad is over three minutes off"
               description: "Unless the log stands still or this node lags, have every validator's clock checked."
+              runbook: docs/runbooks/clocks.md#tidelogtimeisoff
 
   - name: a disk that hangs, but not one slow call
     interval: 1m
@@ -376,6 +401,7 @@ tests:
             exp_annotations:
               summary: "The disk of bad does not answer"
               description: "See to its volume. It goes on by itself once that answers, and a restart will not help."
+              runbook: docs/runbooks/disk-faults.md#tidelogdiskhangs
 
   - name: lines that are being dropped, but not those of long ago
     interval: 1m
@@ -390,6 +416,7 @@ tests:
             exp_annotations:
               summary: "Nobody takes the log of bad"
               description: "It works on, and its warnings are lost. See to whatever collects its output."
+              runbook: docs/runbooks/validator.md#tidelogdropsloglines
 
   - name: a mirror that is away for over a minute, but not one that misses a scrape
     interval: 1m
@@ -404,6 +431,7 @@ tests:
             exp_annotations:
               summary: "The mirror bad does not answer"
               description: Readers go to the other mirrors. Start it again, on any disk.
+              runbook: docs/runbooks/mirrors.md#tidelogmirrordown
 
   - name: a mirror that has fallen behind, but not a new one or a validator
     interval: 1m
@@ -425,6 +453,7 @@ tests:
             exp_annotations:
               summary: "The mirror bad is 20s behind"
               description: Payees cannot count on it. Compare its downlink, cores and disk with the log's rate.
+              runbook: docs/runbooks/mirrors.md#tidelogmirrorlags
 
   - name: a new mirror that is slower than the log, but not one that is faster
     interval: 1m
@@ -442,7 +471,8 @@ tests:
           - exp_labels: { instance: bad, severity: ticket }
             exp_annotations:
               summary: "The mirror bad gains nothing on the log"
-              description: It catches up only while it downloads faster than the log grows. See "Sizing" in docs/mirrors.md.
+              description: It catches up only while it downloads faster than the log grows.
+              runbook: docs/runbooks/mirrors.md#tidelogmirrornotcatchingup
 
   - name: fewer mirrors than must agree, but not just enough, and not at a newcomer
     interval: 1m
@@ -464,6 +494,7 @@ tests:
             exp_annotations:
               summary: "bad hears too few mirrors keep up"
               description: Payees get no new payments, though saving goes on. The status page shows whom to call.
+              runbook: docs/runbooks/mirrors.md#tidelogtoofewmirrors
 
   - name: a release that is too old, a leaver that may go, and a newcomer without its share of the coin
     interval: 1m
@@ -483,6 +514,7 @@ tests:
             exp_annotations:
               summary: "bad does not speak the charter's protocol"
               description: "It takes no part. Install the release of that protocol, and restart it. Its status says which that is."
+              runbook: docs/runbooks/members.md#tidelogreleasetooold
       - alertname: TidelogMaySwitchOff
         eval_time: 1m
         exp_alerts:
@@ -490,10 +522,12 @@ tests:
             exp_annotations:
               summary: "bad has left, and is no longer needed"
               description: "Stop it, and destroy its key file with every backup."
+              runbook: docs/runbooks/members.md#tidelogmayswitchoff
       - alertname: TidelogNoCoinShare
         eval_time: 65m
         exp_alerts:
           - exp_labels: { instance: bad, severity: ticket }
             exp_annotations:
               summary: "bad has no share of the coin"
-              description: 'It counts as one of the f when leaders fail. See "A new coin" in docs/members.md.'
+              description: 'It counts as one of the f when leaders fail.'
+              runbook: docs/runbooks/members.md#tidelognocoinshare

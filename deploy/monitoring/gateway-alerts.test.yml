@@ -114,6 +114,7 @@ tests:
             exp_annotations:
               summary: "Applications reject the certificate of bad"
               description: "It has expired, or is not made for a server. The log says which. Replace it, and reload the gateway."
+              runbook: docs/runbooks/certificates.md#gatewaycertificaterejected
 
   - name: a certificate that expires tomorrow, but not a later one or none
     interval: 1m
@@ -129,6 +130,7 @@ tests:
             exp_annotations:
               summary: "The certificate of bad expires within two weeks"
               description: "Renew it, and reload the gateway."
+              runbook: docs/runbooks/certificates.md#gatewaycertificateexpires
 
   - name: lines that are being dropped, but not those of long ago
     interval: 1m
@@ -143,6 +145,7 @@ tests:
             exp_annotations:
               summary: "Nobody takes the log of bad"
               description: "It works on, and its warnings are lost. See to whatever collects its output."
+              runbook: docs/runbooks/gateway.md#gatewaydropsloglines
 
   - name: one scrape a minute is enough, a single refusal pages nobody, and each alert ends with its cause
     interval: 61s

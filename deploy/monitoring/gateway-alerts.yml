@@ -1,6 +1,7 @@
 # Prometheus alert rules for gateways that are scraped as the job "tidelog-gateway".
 # "page" means that the firm cannot pay. A "ticket" can wait a day.
 # Every range holds two samples at a scrape interval of a minute, which is the default.
+# Each `runbook` is a path in the repository. The Debian package has it below /usr/share/doc/tidelog.
 groups:
   - name: tidelog-gateway
     rules:
@@ -11,6 +12,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
           description: Unless its log says that the log has forked, start it again, or send its payments to another gateway with the same key.
+          runbook: docs/runbooks/gateway.md#gatewaydown
 
       - alert: GatewayHalted
         # A full disk seems to work from each reopening until the next write, which may be most of the time.
@@ -23,6 +25,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot use its folder, and refuses all payments"
           description: "`/readyz` says why. It resumes by itself once its disk has room."
+          runbook: docs/runbooks/gateway-disk.md#gatewayhalted
 
       - alert: GatewayDiskFull
         # Between two payments it seems to work, however far apart they are.
@@ -32,6 +35,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is all but full"
           description: It refuses each payment that does not fit. Make room, or move it to a larger disk.
+          runbook: docs/runbooks/gateway-disk.md#gatewaydiskfull
 
       - alert: GatewayHaltsAgain
         # A quota or a failing disk. Any earlier halt of this process counts, or of one that ran within a day.
@@ -41,6 +45,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has halted again"
           description: Its disk fails some writes, and it refuses those payments. Its log says why.
+          runbook: docs/runbooks/gateway-disk.md#gatewayhaltsagain
 
       - alert: GatewayDiskHangs
         expr: tidelog_gateway_disk_wait_seconds >= 10
@@ -49,6 +54,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} does not answer"
           description: See to its volume, or pay through a standby. It goes on by itself once the disk answers.
+          runbook: docs/runbooks/gateway-disk.md#gatewaydiskhangs
 
       - alert: GatewayCutOff
         expr: tidelog_gateway_cut_off == 1
@@ -56,6 +62,7 @@ groups:
         annotations:
           summary: "A spare key has taken over the account of {{ $labels.instance }}"
           description: It can never pay again with its own key. Restart it with the spare as --payer-key. If your firm has not used a spare, and its log names no charter, that key is stolen too.
+          runbook: docs/runbooks/misbehaviour.md#gatewaycutoff
 
       - alert: GatewayLacksAttestations
         expr: tidelog_gateway_waiting_for_signers == 1 or increase(tidelog_gateway_unattested_reads_total[2m30s]) > 0
@@ -64,6 +71,7 @@ groups:
         annotations:
           summary: "Reads by topic at {{ $labels.instance }} have stopped, because too few mirrors attest"
           description: Its log and the errors of its reads name the mirrors. See that they run, keep up, and let this gateway read.
+          runbook: docs/runbooks/mirrors.md#gatewaylacksattestations
 
       - alert: GatewayReadsWholeBatches
         expr: tidelog_gateway_reading_whole_batches == 1
@@ -72,6 +80,7 @@ groups:
         annotations:
           summary: "Reads by topic at {{ $labels.instance }} download the whole log, because too few mirrors attest"
           description: They stop if the link cannot keep up. Its log names the mirrors. See that they run, keep up, and let this gateway read.
+          runbook: docs/runbooks/mirrors.md#gatewayreadswholebatches
 
       - alert: GatewayMirrorLies
         expr: tidelog_gateway_faulty_mirrors + tidelog_gateway_dissenting_signers > 0
@@ -79,6 +88,7 @@ groups:
         annotations:
           summary: "A mirror has misreported the log to {{ $labels.instance }}"
           description: The gateway's log names the mirror and the place. Tell its operator. Restart the gateway once that mirror is mended or unlisted.
+          runbook: docs/runbooks/misbehaviour.md#gatewaymirrorlies
 
       - alert: GatewayBrokenPayment
         expr: increase(tidelog_gateway_broken_payments_total[15m]) > 0
@@ -86,6 +96,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has read a payment that does not open"
           description: It pays nothing, and is listed as unreadable. The gateway's log names its payer. Tell that firm, whose key may be stolen.
+          runbook: docs/runbooks/misbehaviour.md#gatewaybrokenpayment
 
       - alert: GatewayPayerLies
         expr: tidelog_gateway_lying_payer_keys > 0
@@ -93,6 +104,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found a batch whose payer signed false topics"
           description: The gateway's log names the account and the key. Tell that payer, whose key may be stolen.
+          runbook: docs/runbooks/misbehaviour.md#gatewaypayerlies
 
       - alert: GatewayBehind
         expr: tidelog_gateway_behind_seconds > 120
@@ -100,6 +112,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up with its account's payments, and makes none until it has"
           description: An empty or old folder reads them from the log, and `/readyz` says how far it has got. If that slot does not rise, see that a validator lets it read.
+          runbook: docs/runbooks/gateway.md#gatewaybehind
 
       - alert: GatewayTakesOverOften
         expr: increase(tidelog_gateway_takeovers_total[10m]) > 10
@@ -107,6 +120,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps taking its account over"
           description: Another gateway with the same key gets payments too, or somebody else has the key, or deadlines are missed. Send all payments of one account to one gateway.
+          runbook: docs/runbooks/gateway.md#gatewaytakesoveroften
 
       - alert: GatewayFull
         expr: tidelog_gateway_full == 1
@@ -115,6 +129,7 @@ groups:
         annotations:
           summary: "The folder of {{ $labels.instance }} is full of young keys, and refuses new payments"
           description: Restart it with a higher --disk-mb, or have a charter state a shorter --key-retention for its account.
+          runbook: docs/runbooks/gateway-disk.md#gatewayfull
 
       - alert: GatewayStuck
         expr: tidelog_gateway_longest_wait_seconds > 60
@@ -123,6 +138,7 @@ groups:
         annotations:
           summary: "A payment has been pending at {{ $labels.instance }} for {{ $value }} s"
           description: No validator serves it, the log has stopped, or it cannot read what another gateway has paid. Its `/readyz` and `tidelog status` say which.
+          runbook: docs/runbooks/gateway.md#gatewaystuck
 
       - alert: GatewayCannotPay
         # Whatever the cause, and also while no application asks.
@@ -132,6 +148,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} would not pay a new key"
           description: Its `/readyz` says why.
+          runbook: docs/runbooks/gateway.md#gatewaycannotpay
 
       - alert: GatewayRefuses
         expr: rate(tidelog_gateway_payments_total{outcome="refused"}[2m30s]) > 0
@@ -140,6 +157,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing new payments"
           description: Its `/readyz` says why, unless tidelog_gateway_pending_bytes is at its limit.
+          runbook: docs/runbooks/gateway.md#gatewayrefuses
 
       - alert: GatewayDiskTooSmall
         expr: >-
@@ -150,6 +168,7 @@ groups:
         annotations:
           summary: "The folder of {{ $labels.instance }} fills faster than its keys grow old"
           description: Once it is full of young keys it refuses payments. Raise --disk-mb, or have a charter state a shorter --key-retention for its account.
+          runbook: docs/runbooks/gateway-disk.md#gatewaydisktoosmall
 
       - alert: GatewayPaymentsCancelled
         expr: increase(tidelog_gateway_settled_total{outcome="cancelled"}[1h]) > 0
@@ -157,6 +176,7 @@ groups:
         annotations:
           summary: "Payments have missed the deadline at {{ $labels.instance }}"
           description: They will never count. Their applications were told, and must pay again under new keys.
+          runbook: docs/runbooks/gateway.md#gatewaypaymentscancelled
 
       - alert: GatewayKeyReused
         expr: increase(tidelog_gateway_payments_total{outcome="conflict"}[1h]) > 0
@@ -164,6 +184,7 @@ groups:
         annotations:
           summary: "An application has used one key for two payments at {{ $labels.instance }}"
           description: The second was refused. Find out how that application makes its keys.
+          runbook: docs/runbooks/gateway.md#gatewaykeyreused
 
       - alert: GatewayCertificateRejected
         expr: tidelog_gateway_certificate_rejected == 1
@@ -171,6 +192,7 @@ groups:
         annotations:
           summary: "Applications reject the certificate of {{ $labels.instance }}"
           description: It has expired, or is not made for a server. The log says which. Replace it, and reload the gateway.
+          runbook: docs/runbooks/certificates.md#gatewaycertificaterejected
 
       - alert: GatewayCertificateExpires
         expr: (tidelog_gateway_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
@@ -178,6 +200,7 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within two weeks"
           description: Renew it, and reload the gateway.
+          runbook: docs/runbooks/certificates.md#gatewaycertificateexpires
 
       - alert: GatewayReloadRefused
         expr: tidelog_gateway_reload_refused == 1
@@ -185,6 +208,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has refused to reload"
           description: Its old credentials still hold, and it may not start again. Mend the file that its log names, and reload.
+          runbook: docs/runbooks/certificates.md#gatewayreloadrefused
 
       - alert: GatewayDropsLogLines
         expr: increase(tidelog_gateway_log_dropped_lines_total[10m]) > 0
@@ -192,3 +216,4 @@ groups:
         annotations:
           summary: "Nobody takes the log of {{ $labels.instance }}"
           description: It works on, and its warnings are lost. See to whatever collects its output.
+          runbook: docs/runbooks/gateway.md#gatewaydropsloglines

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tidelog_core::Slot;
 use tidelog_store::{Archive, ArchiveCopy, FolderArchive, MemoryDisk, Place};
 
-/// A segment with one frame, as `docs/storage.md` lays it out.
+/// A segment with one frame, as `docs/internals/storage.md` lays it out.
 fn pack(path: &str, payload: &[u8]) -> Vec<u8> {
     let with_sum = |path: &str, place: u64, bytes: &[u8]| {
         let sum = crc32fast::hash(&[path.as_bytes(), &place.to_le_bytes(), bytes].concat());

@@ -11,7 +11,7 @@ use tidelog_sim::{Cluster, Shape};
 use tidelog_store::{Disk, FolderArchive, MemoryDisk, Settings, fsck};
 
 const VICTIM: u16 = 3;
-/// As `docs/storage.md` lays a segment out.
+/// As `docs/internals/storage.md` lays a segment out.
 const FIRST_FRAME: usize = 40;
 const HEADS: usize = 24;
 

@@ -121,6 +121,10 @@ pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result
             message.replace_range(first..=last, "string");
         }
         let problem = format!("line {line}, column {column}: {message}");
-        FileError::new(path, problem, "correct that line; docs/operations.md describes every key")
+        FileError::new(
+            path,
+            problem,
+            "correct that line; docs/reference/settings.md describes every setting",
+        )
     })
 }

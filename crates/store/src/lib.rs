@@ -1,4 +1,4 @@
-//! What a Tidelog validator keeps on disk. `docs/storage.md` is the long form of this.
+//! What a Tidelog validator keeps on disk. `docs/internals/storage.md` is the long form of this.
 //!
 //! | folder | holds | bounded by |
 //! | --- | --- | --- |

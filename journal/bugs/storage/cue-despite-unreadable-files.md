@@ -15,7 +15,7 @@ The disk, the archive and the scrub each keep all their failed reads, and repeat
 A segment of the blocks or the log stops counting once a later pass has read all of that store, thanks to second copies.
 A search that has failed to read something now repeats only that, and not the whole archive.
 
-A pack that keeps failing while the archive otherwise answers is [passed over](../../../docs/storage.md#reads-that-fail), and so restored by the code that restores a missing one.
+A pack that keeps failing while the archive otherwise answers is [passed over](../../../docs/internals/storage.md#reads-that-fail), and so restored by the code that restores a missing one.
 A second copy that cannot be read either is not made again, and nor is a stand-in.
 
 Unreadable chunks, indexes and the tree are not restored unasked. A start needs those files, so they need the operator anyway. And to restore chunks is to withdraw votes (K6),

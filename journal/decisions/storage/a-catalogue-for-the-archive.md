@@ -1,6 +1,6 @@
 # A catalogue for the archive
 
-One catalogue lists the packs of the whole log, of the spilled chunks and of a shard. The code is `crates/store/src/archive/catalogue`, and [storage.md](../../../docs/storage.md#the-catalogue) describes what it does.
+One catalogue lists the packs of the whole log, of the spilled chunks and of a shard. The code is `crates/store/src/archive/catalogue`, and [storage.md](../../../docs/internals/storage.md#the-catalogue) describes what it does.
 
 ## The problem
 

@@ -20,5 +20,5 @@ than the journal says raises the figure to the end of the newest block, which co
 missed. If the journal is lost as well, the validator recovers, and K6 applies as before. Slots that are
 known to be damaged now count too, so that one figure tells the operator when to go on.
 
-A loss in the archive is still noticed only when a slot is read, as [storage.md](../../../docs/storage.md#faults)
+A loss in the archive is still noticed only when a slot is read, as [storage.md](../../../docs/internals/storage.md#faults)
 says.

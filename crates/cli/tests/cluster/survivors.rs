@@ -1,4 +1,4 @@
-//! "When more than f are lost" in `docs/operations.md`, step by step.
+//! `docs/runbooks/more-than-f-lost.md`, step by step.
 
 use std::fs;
 use std::process::Command;
@@ -8,9 +8,11 @@ use base64::engine::general_purpose::STANDARD;
 use serde_json::Value;
 
 use crate::harness::{Cluster, TIMEOUT, until};
-use crate::runbooks::{OPERATIONS, says};
+use crate::manual::Page;
+use crate::runbooks::says;
 use crate::storage::{caught_up_log, config, cramped, load};
 
+const RUNBOOK: Page = Page("runbooks/more-than-f-lost.md");
 const PAYMENTS: [&str; 3] = ["pay alice 10", "pay bob 20", "pay carol 30"];
 /// How a complete export ends, and nothing else does.
 const COMPLETE: &str = "cannot tell how far the log goes";
@@ -88,7 +90,7 @@ async fn the_export_of_a_survivor_that_is_still_downloading_does_not_pass_for_co
     let ordered = cluster.status(0)["ordered"].as_u64().unwrap();
     until("it has ordered all", || cluster.status(1)["ordered"].as_u64() >= Some(ordered));
     (0..4).for_each(|node| cluster.kill(node));
-    says(OPERATIONS, "Start the survivors again, all with `vote_only = false`.");
+    says(RUNBOOK, "Start the survivors again, all with `vote_only = false`.");
     cluster.edit(&config(1), "vote_only = true", "vote_only = false");
 
     // The other survivor is slow to start, so that there is nothing to download from. Until it
@@ -98,8 +100,8 @@ async fn the_export_of_a_survivor_that_is_still_downloading_does_not_pass_for_co
     let (texts, ending) = until_a_503(&cluster, 0).await;
     assert!(texts.is_empty() && !ending.contains(COMPLETE), "{ending}");
     says(&ending, INCOMPLETE);
-    says(OPERATIONS, &format!("a complete export ends with the error \"{COMPLETE}\""));
-    says(OPERATIONS, &format!("says that it \"{INCOMPLETE}\""));
+    says(RUNBOOK, &format!("a complete export ends with the error \"{COMPLETE}\""));
+    says(RUNBOOK, &format!("says that it \"{INCOMPLETE}\""));
 
     cluster.start(0);
     assert_eq!(export(&cluster, 1).lines().count(), PAYMENTS.len());
@@ -177,7 +179,7 @@ fn survivors_that_only_vote_give_what_lies_behind_a_slot_that_they_cannot_rebuil
     let saved = cluster.submit(3, PAYMENTS[1]);
     [0, 1, 3].into_iter().for_each(|node| cluster.kill(node));
 
-    says(OPERATIONS, "start the survivors again with `vote_only = true`");
+    says(RUNBOOK, "start the survivors again with `vote_only = true`");
     [0, 3].into_iter().for_each(|node| cluster.start(node));
     let slot = saved.split_once('.').unwrap().0;
     let ask = |index| cluster.get(3, &format!("/v1/receipts/{slot}/{index}"));

@@ -47,7 +47,10 @@ pub(super) fn complete_folder(folder: &Path, file: &NodeFile) -> Result<PathBuf,
     let path = folder.join(NODE_FILE);
     if !path.try_exists().map_err(|error| cannot_write(&path, error))? {
         let text = toml::to_string(file).map_err(|error| cannot_write(&path, error))?;
-        write_file(&path, format!("# docs/operations.md describes every key.\n{text}"))?;
+        write_file(
+            &path,
+            format!("# docs/reference/settings.md describes every setting.\n{text}"),
+        )?;
     }
     durable::create_folders(folder).map_err(|error| cannot_write(folder, error))?;
     Ok(path)

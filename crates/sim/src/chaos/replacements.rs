@@ -1,4 +1,4 @@
-//! Replacing disks one after another, as docs/operations.md says: the next only when the one before
+//! Replacing disks one after another, as their runbook says: the next only when the one before
 //! votes again and has restored its chunks. So at most f validators are ever faulty, though in the
 //! end far more than f have lost a disk.
 //!

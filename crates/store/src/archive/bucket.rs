@@ -1,6 +1,6 @@
 //! The archive of a production validator: a bucket of S3, or of anything that speaks its protocol.
 //!
-//! `docs/storage.md` says what is asked of the server.
+//! `docs/reference/settings.md` says what is asked of the server.
 
 mod note_state;
 mod notes;

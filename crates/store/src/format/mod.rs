@@ -1,4 +1,4 @@
-//! The four shapes that bytes take on the disk. `docs/storage.md` has the layouts.
+//! The four shapes that bytes take on the disk. `docs/internals/storage.md` has the layouts.
 //!
 //! - A **segment** is a file of checksummed frames that knows how much of it was synced.
 //! - A **note** is a segment that holds one small value twice, and is replaced whole.

@@ -15,7 +15,7 @@ fn frames(file: &[u8]) -> Vec<(usize, &[u8])> {
     frames
 }
 
-/// A frame as `docs/storage.md` lays it out.
+/// A frame as `docs/internals/storage.md` lays it out.
 fn frame(path: &str, at: usize, payload: &[u8]) -> Vec<u8> {
     let fields = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes).concat();
     let sum = crc32fast::hash(&[path.as_bytes(), &(at as u64).to_le_bytes(), &fields].concat());

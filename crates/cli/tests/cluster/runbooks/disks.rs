@@ -1,16 +1,17 @@
-//! "Disks" in `docs/operations.md`, and giving up a file in `docs/storage.md`.
+//! `docs/runbooks/replacing-a-disk.md` and `docs/runbooks/disk-faults.md`.
 
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
 
-use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
+use super::{assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
 use crate::manual::Page;
 use crate::storage::{caught_up_log, config, cramped, load};
 
-const STORAGE: Page = Page("storage.md");
+const REPLACING: Page = Page("runbooks/replacing-a-disk.md");
+const FAULTS: Page = Page("runbooks/disk-faults.md");
 
 fn copy(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
@@ -32,8 +33,8 @@ fn start_and_restore(cluster: &mut Cluster, node: usize, log: &[String]) {
 #[test]
 fn every_disk_is_replaced_in_turn_by_an_empty_one() {
     let (mut cluster, mut log) = with_a_log();
-    says(OPERATIONS, "give it an empty data folder, with the same `node.key`");
-    says(OPERATIONS, "Until `status` no longer notes chunks to restore, it counts as one of the f");
+    says(REPLACING, "Give the validator an empty data folder, with the same `node.key`");
+    says(REPLACING, "Until `status` no longer notes chunks to restore, it counts as one of the f");
     for node in 0..4 {
         (0..4).for_each(|other| until_the_cue(&cluster, other));
         assert!(cluster.terminate(node).success());
@@ -49,10 +50,7 @@ fn every_disk_is_replaced_in_turn_by_an_empty_one() {
 #[test]
 fn a_data_folder_is_copied_to_a_new_disk_and_goes_on_without_a_recovery() {
     let (mut cluster, mut log) = with_a_log();
-    says(
-        OPERATIONS,
-        "If the old disk can be read, copy the data folder over, and run `tidelog node --config FILE --moved`",
-    );
+    says(REPLACING, "Copy the data folder over, and run `tidelog node --config FILE --moved`");
     assert!(cluster.terminate(3).success());
     fs::rename(cluster.data(3), cluster.path("old-disk")).unwrap();
     copy(&cluster.path("old-disk"), &cluster.data(3));
@@ -74,11 +72,11 @@ fn a_backup_without_its_journal_recovers_and_keeps_its_log() {
     log.push(cluster.submit(3, "after the backup"));
     assert_all_read(&cluster, &log);
     (0..4).for_each(|node| cluster.kill(node));
-    says(OPERATIONS, "Restore a backup or a snapshot into an empty folder");
+    says(REPLACING, "Restore a backup or a snapshot into an empty folder");
     fs::remove_dir_all(cluster.data(3)).unwrap();
     copy(&cluster.path("backup"), &cluster.data(3));
 
-    says(OPERATIONS, "delete `data/safety/journal` before the start");
+    says(REPLACING, "delete `data/safety/journal` before the start");
     fs::remove_file(cluster.data(3).join("safety/journal")).unwrap();
     // With no peer to tell it that its disk is old, or to give it any slot.
     cluster.start(3);
@@ -190,7 +188,7 @@ fn fsck_does_not_say_that_a_validator_lacks_the_chunks_that_it_has_restored() {
     cluster.start(3);
     until_the_cue(&cluster, 3);
     assert!(cluster.terminate(3).success());
-    says(STORAGE, "is listed as damaged for as long as the validator keeps it");
+    says(FAULTS, "is listed as damaged for as long as the validator keeps it");
     let refusal = cluster.refusal(&["fsck", "--config", &config(3)]);
     assert!(!refusal.contains("lacks data"), "{refusal}");
     says(&refusal, "has damaged segments");
@@ -203,7 +201,7 @@ fn a_rebuild_by_root_leaves_nothing_that_the_validator_s_user_cannot_write() {
     let data = cluster.data(3);
     assert!(Command::new("chown").args(["-R", "7400"]).arg(&data).status().unwrap().success());
 
-    says(OPERATIONS, "Run that as the validator's user");
+    says(FAULTS, "Run that as the validator's user");
     let fsck = ["fsck", "--config", &config(3)];
     cluster.ok(&fsck);
     let rebuilt = cluster.run(&[&fsck[..], &["--rebuild"]].concat(), b"");
@@ -215,9 +213,9 @@ fn a_rebuild_by_root_leaves_nothing_that_the_validator_s_user_cannot_write() {
 #[test]
 fn a_file_that_stays_unreadable_is_given_up_whichever_it_is() {
     let (mut cluster, mut log) = with_a_log();
-    says(STORAGE, "Stop the validator, and **move the file out of the data folder**.");
+    says(FAULTS, "Stop the validator, and **move the file out of the data folder**.");
     says(
-        STORAGE,
+        FAULTS,
         "Run `tidelog fsck --rebuild --config FILE` as that user, and start the validator.",
     );
     let segments = ["own", "chunks", "blocks", "log"].map(|it| format!("{it}/0000000000"));

@@ -1,14 +1,17 @@
-//! "Full" in `docs/operations.md`: setting a budget, and moving the archive to a bucket.
+//! `docs/runbooks/disk-full.md`: setting a budget, and moving the archive to a bucket.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::process::{Command, Stdio};
 
-use super::{OPERATIONS, says, until_the_cue};
+use super::{says, until_the_cue};
 use crate::harness::{Cluster, Process, until};
+use crate::manual::Page;
 use crate::small_disk::SmallDisk;
 use crate::storage::{caught_up_log, config, cramped, load};
+
+const DISK_FULL: Page = Page("runbooks/disk-full.md");
 
 /// What `aws s3 sync FOLDER s3://tidelog/PREFIX` does, with the library that the S3 server brings along.
 const SYNC: &str = r#"
@@ -73,7 +76,7 @@ fn gets_out_of_a_full_disk(while_stopped: impl FnOnce(&Cluster)) {
         cluster.detail(3).contains("make room on the disk")
     });
 
-    says(OPERATIONS, "Never delete files in the data folder to make some. Set `whole_log_mb`");
+    says(DISK_FULL, "Never delete files in the data folder to make room. Set `whole_log_mb`");
     assert!(cluster.terminate(3).success());
     while_stopped(&cluster);
     fill();
@@ -101,27 +104,27 @@ fn an_archive_is_moved_to_a_bucket_and_on_to_another_and_nothing_has_to_be_resto
         std::net::TcpStream::connect(format!("127.0.0.1:{port}")).is_ok()
     });
 
-    says(OPERATIONS, "1. Stop the validator, and choose an empty prefix");
+    says(DISK_FULL, "1. Stop the validator, and choose an empty prefix");
     assert!(cluster.terminate(3).success());
-    says(OPERATIONS, "copy it there: `aws s3 sync data/archive s3://BUCKET/PREFIX`.");
+    says(DISK_FULL, "copy it there: `aws s3 sync data/archive s3://BUCKET/PREFIX`.");
     let (endpoint, mut sync) = (format!("http://127.0.0.1:{port}"), Command::new("python3"));
     assert!(sync.args(["-c", SYNC, &endpoint]).arg(&archive).arg("3").status().unwrap().success());
-    says(OPERATIONS, r#"set `bucket = "s3://BUCKET/PREFIX"` under `[archive]`."#);
+    says(DISK_FULL, r#"set `bucket = "s3://BUCKET/PREFIX"` under `[archive]`."#);
     let bucket = format!(
         "[archive]\nbucket = 's3://tidelog/mistyped'\noptions = {{ endpoint = '{endpoint}', \
          allow_http = 'true', access_key_id = 'test', secret_access_key = 'test' }}"
     );
     cluster.edit(&config(3), "[archive]", &bucket);
-    says(OPERATIONS, "Run `tidelog fsck --config node.toml`, which now reads the bucket.");
+    says(DISK_FULL, "Run `tidelog fsck --config node.toml`, which now reads the bucket.");
     let fsck = ["fsck", "--config", &config(3)];
     assert!(String::from_utf8_lossy(&cluster.run(&fsck, b"").stdout).contains("DAMAGED slots"));
     cluster.edit(&config(3), "mistyped", "3");
     assert!(!cluster.ok(&fsck).contains("DAMAGED"));
-    says(OPERATIONS, "delete `data/archive`, and start the validator.");
+    says(DISK_FULL, "delete `data/archive`, and start the validator.");
     fs::remove_dir_all(archive).unwrap();
     assert_nothing_is_restored(&mut cluster, &log);
 
-    says(OPERATIONS, "take the same steps with `aws s3 sync s3://OLD/PREFIX s3://NEW/PREFIX`.");
+    says(DISK_FULL, "take the same steps with `aws s3 sync s3://OLD/PREFIX s3://NEW/PREFIX`.");
     assert!(cluster.terminate(3).success());
     assert!(Command::new("python3").args(["-c", MOVE, &endpoint]).status().unwrap().success());
     cluster.edit(&config(3), "s3://tidelog/", "s3://another/");

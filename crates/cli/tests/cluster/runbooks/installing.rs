@@ -2,6 +2,7 @@
 //!
 //! The commands are taken from the pages, and run by a shell in the test's folder, which also stands for `/`.
 //! Those that need root, systemd or a compiler do nothing, and each unit's `ExecStart` is run in its place.
+//! `apt` puts the program and the units where the package has them. `checks/package` installs the real one.
 
 use std::fs;
 use std::os::unix::fs::symlink;
@@ -18,6 +19,10 @@ const FOLDERS: [&str; 4] = ["/etc/", "/mnt/", "/var/lib/", "/usr/local/bin/"];
 const STAND_INS: &str = r#"
     cargo() { :; }; useradd() { :; }; chown() { :; }; systemctl() { :; }
     runuser() { shift 3; exec "$@"; }
+    apt() {
+        case "$*" in "install "*./tidelog_*.deb) ;; *) exit 1 ;; esac
+        install target/release/tidelog usr/bin/ && cp deploy/*.service usr/lib/systemd/system/
+    }
 "#;
 
 /// A machine on which the program has been built, and the cluster's other files are in `.tidelog`.
@@ -28,6 +33,8 @@ pub fn machine() -> Cluster {
         "etc/bash_completion.d",
         "mnt/tidelog-witness",
         "var/lib",
+        "usr/bin",
+        "usr/lib/systemd/system",
         "usr/local/bin",
         "target/release",
     ] {
@@ -54,7 +61,10 @@ pub fn shell(cluster: &Cluster, script: &str) -> Command {
     let script = script.replace("-o tidelog-gateway ", "");
     let script = FOLDERS.into_iter().fold(script, moved);
     let mut shell = Command::new("sh");
-    shell.args(["-ec", &format!("{STAND_INS}\nPATH={root}usr/local/bin:$PATH\n{script}")]);
+    shell.args([
+        "-ec",
+        &format!("{STAND_INS}\nPATH={root}usr/local/bin:{root}usr/bin:$PATH\n{script}"),
+    ]);
     shell.current_dir(&root).env("TIDELOG_STATE", cluster.path("state")).stdout(Stdio::null());
     shell
 }
@@ -67,7 +77,8 @@ pub fn run(cluster: &Cluster, script: &str) {
 
 /// Runs what the installed `unit` starts, after the commands of `first`.
 pub fn start(cluster: &Cluster, unit: &str, first: &str) -> Process {
-    let unit = fs::read_to_string(cluster.path("etc/systemd/system").join(unit)).unwrap();
+    let read = |folder| fs::read_to_string(cluster.path(folder).join(unit));
+    let unit = read("etc/systemd/system").or_else(|_| read("usr/lib/systemd/system")).unwrap();
     let unit = unit.replace("\\\n", "");
     let command = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
     Process(shell(cluster, &format!("{first}\nexec {command} 2>service.log")).spawn().unwrap())
@@ -75,21 +86,34 @@ pub fn start(cluster: &Cluster, unit: &str, first: &str) -> Process {
 
 #[test]
 fn an_installed_validator_keeps_its_genesis_record_and_votes() {
+    installs_and_votes(commands(OPERATIONS, "## Installing"));
+}
+
+#[test]
+fn a_validator_that_is_installed_without_the_package_votes() {
+    let (apt, rest) = commands(OPERATIONS, "## Installing").split_once('\n').unwrap();
+    assert!(apt.starts_with("apt install"), "{apt}");
+    installs_and_votes(&[commands(OPERATIONS, "### Without the package"), rest].concat());
+}
+
+fn installs_and_votes(script: &str) {
     let mut cluster = machine();
     // That is how a ceremony leaves it.
     run(&cluster, "mv .tidelog/node-3 validator; cp .tidelog/cluster.toml validator");
     cluster.edit("validator/node.toml", "../cluster.toml", "cluster.toml");
 
-    let commands = commands(OPERATIONS, "## Installing");
-    run(&cluster, commands);
-    says(commands, r#"and set data = "/var/lib/tidelog" in its node.toml"#);
+    run(&cluster, script);
+    says(
+        OPERATIONS,
+        r#"data = "/var/lib/tidelog" [witness] folder = "/mnt/tidelog-witness/notes""#,
+    );
     let data = format!("data = {:?}", cluster.path("var/lib/tidelog"));
     cluster.edit("etc/tidelog/node.toml", r#"data = "data""#, &data);
     let witness =
         format!("[witness]\nfolder = {:?}\n[limits]", cluster.path("mnt/tidelog-witness/notes"));
     cluster.edit("etc/tidelog/node.toml", "[limits]", &witness);
     let validator = start(&cluster, "tidelog.service", "");
-    run(&cluster, self::commands(OPERATIONS, "waits until you have appointed"));
+    run(&cluster, commands(OPERATIONS, "waits until you have appointed"));
 
     // With one more away, the cluster never starts unless this one knows that it is new.
     (0..2).for_each(|node| cluster.start(node));

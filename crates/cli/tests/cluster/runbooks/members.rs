@@ -28,7 +28,7 @@ struct Firms {
 impl Firms {
     fn dealt() -> Self {
         let cluster = machine();
-        run(&cluster, "install target/release/tidelog /usr/local/bin/");
+        run(&cluster, "apt install ./tidelog_0.deb");
         Self {
             cluster,
             folders: (0..4).map(|it| format!(".tidelog/node-{it}")).collect(),
@@ -299,8 +299,7 @@ async fn a_seat_is_added_and_removed_while_a_gateway_pays_and_a_mirror_follows()
     firms.folders.push("bank-7".into());
     firms.new_coin();
     assert!(firms.approve(&[0, 1, 2]).contains("Seat 4 is added for bank-7"));
-    let start = commands(MEMBERS, "**The holder of a new seat**").trim();
-    let newcomer = Process(firms.shell(&format!("exec {start} 2>>node-3.log")).spawn().unwrap());
+    let newcomer = firms.run_and_stay("**The holder of a new seat**");
     firms.submit();
     let second = app.pay("second", "", "20").await;
     firms.assert_saves_without_seat_0();
@@ -358,7 +357,9 @@ fn after_a_seat_is_added_only_validators_that_have_their_chunks_approve_another_
         "sed -i -e '1i vote_only = true' -e '/^.limits./a whole_log_mb = 16' bank-7/node.toml
          touch bank-7/data/archive",
     );
-    let start = commands(MEMBERS, "**The holder of a new seat**").trim();
+    let (appoint, start) =
+        commands(MEMBERS, "**The holder of a new seat**").trim().split_once('\n').unwrap();
+    firms.run(appoint);
     let _newcomer = Process(firms.shell(&format!("exec {start} 2>>newcomer")).spawn().unwrap());
     firms.run(commands(MEMBERS, "**Anybody** who has"));
     until("it votes", || firms.statuses().get(4).is_some_and(|it| it["state"] == "voting"));

@@ -88,7 +88,7 @@ async fn a_running_cluster_gets_mirrors_relies_on_them_and_replaces_one() {
     follow(&cluster, "**2. List it.**", 1);
     reload(&cluster);
     follow(&cluster, "**3. Install it.**", 1);
-    says(MIRRORS, r#"and set data = "/var/lib/tidelog-mirror" in its node.toml"#);
+    says(MIRRORS, r#"Set `data = "/var/lib/tidelog-mirror"` in its `node.toml`"#);
     let data = format!("data = {:?}", cluster.path("var/lib/tidelog-mirror"));
     cluster.edit("etc/tidelog-mirror/node.toml", r#"data = "data""#, &data);
     let _first = start(&cluster, "tidelog-mirror.service", "");

@@ -1,5 +1,6 @@
 //! The runbooks of `docs/`, followed word for word. `docs/internals/testing.md` lists them all, with their tests.
 
+mod alerts;
 mod disks;
 mod full_disk;
 mod installing;
@@ -11,15 +12,13 @@ use crate::harness::{Cluster, until};
 use crate::manual::Page;
 use crate::storage::caught_up_log;
 
-pub const OPERATIONS: Page = Page("operations.md");
+const OPERATIONS: Page = Page("operations.md");
 
 /// Fails if `page` no longer has the `words` that the test is about to follow.
 #[track_caller]
 pub fn says(page: impl AsRef<str>, words: &str) {
-    assert!(
-        page.as_ref().replace('\n', " ").contains(words),
-        "the runbook no longer says: {words}"
-    );
+    let unwrapped = Vec::from_iter(page.as_ref().split_whitespace()).join(" ");
+    assert!(unwrapped.contains(words), "the runbook no longer says: {words}");
 }
 
 /// Waits until `node` votes and notes nothing to restore.

@@ -1,8 +1,11 @@
-//! "Changing one" of the quotas, and switching "Only voting", in `docs/operations.md`.
+//! "Changing a quota" in `docs/quotas.md`, and switching "Only voting" in `docs/operations.md`.
 
 use super::{OPERATIONS, assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
+use crate::manual::Page;
 use crate::storage::config;
+
+const QUOTAS: Page = Page("quotas.md");
 
 fn restart(cluster: &mut Cluster, node: usize) {
     assert!(cluster.terminate(node).success());
@@ -13,9 +16,9 @@ fn restart(cluster: &mut Cluster, node: usize) {
 #[test]
 fn a_quota_is_lowered_and_raised_by_restarts_in_turn_while_its_lane_goes_on_saving() {
     let (mut cluster, mut log) = with_a_log();
-    says(OPERATIONS, "All firms make the same edit, and restart, no more than f at a time.");
+    says(QUOTAS, "All firms make the same edit, and restart, no more than f at a time.");
     says(
-        OPERATIONS,
+        QUOTAS,
         "To raise a quota, its owner restarts last. To lower one, its owner restarts first.",
     );
     let (usual, low) = ("\nid = 3\n", "\nid = 3\nquota = { transactions_per_s = 100 }\n");
