@@ -48,7 +48,7 @@ impl Collector for Members {
         })?;
         let help = "1 for an hour after two processes have used that validator's key at once.";
         family("member_key_used_twice", help, &|id| own.keys_used_twice.contains(&id).into())?;
-        let help = "The share of its quota of bytes or of transactions that that validator's lane has recently used.";
+        let help = "How much of its quota of bytes or of transactions that validator's lane has recently used.";
         family("member_quota_used_ratio", help, &|id| {
             own.quota_used_percent
                 .get(id as usize)

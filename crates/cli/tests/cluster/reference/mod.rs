@@ -22,12 +22,13 @@ fn publish(name: &str, title: &str, source: &str, body: &str) {
         return fs::write(path, page).unwrap();
     }
     let committed = fs::read_to_string(path).unwrap();
-    let difference = committed.lines().zip(page.lines()).find(|(old, new)| old != new);
-    let (old, new) = difference.unwrap_or(("another end", "another end"));
+    let same = committed.lines().zip(page.lines()).take_while(|(old, new)| old == new).count();
     assert!(
         committed == page,
-        "docs/reference/{name} is stale\nit has:  {old}\ninstead of: {new}\n\
-         remedy: run checks/reference, and commit what it writes"
+        "docs/reference/{name} is stale from line {}, which should be: {}\n\
+         remedy: run checks/reference, and commit what it writes",
+        same + 1,
+        page.lines().nth(same).unwrap_or("the end")
     );
 }
 

@@ -229,7 +229,10 @@ pub async fn head(
 #[utoipa::path(
     get,
     path = "/v1/receipts/{slot}/{index}",
-    params(("slot" = u64, Path), ("index" = u32, Path)),
+    params(
+        ("slot" = u64, Path, description = "The slot of its batch."),
+        ("index" = u32, Path, description = "Its place in that batch."),
+    ),
     responses((status = 200, description = "What `tidelog verify` reads.", body = Object), Failure)
 )]
 pub async fn receipt(
