@@ -53,6 +53,7 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
+    pub fn waits(&self, to: NodeId) -> bool { !self.peers[to].waiting.is_empty() }
     pub fn forget(&mut self, to: NodeId) {
         self.reset(to);
         self.peers.remove(to);
