@@ -89,7 +89,6 @@ impl Grants {
         }
     }
 
-    pub fn awaits(&self, to: NodeId) -> bool { self.sources[to].expected > self.sources[to].received }
     pub fn reset(&mut self, from: NodeId) {
         self.sources.remove(from);
         self.line.retain(|id| *id != from);

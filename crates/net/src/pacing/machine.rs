@@ -383,11 +383,6 @@ impl Pacing {
                 .set_under_way(id, self.down.rate_of(id) * (round_trip + TICK / 2).as_secs_f64());
         }
 
-        static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TL_V").map_or(0, |it| it.parse().unwrap()));
-        let up_active = self.paths.iter().filter(|(id, _)| self.uploads.under_way(*id) > 0 || self.uploads.waits(*id)).count();
-        let down_active = self.paths.iter().filter(|(id, _)| self.grants.awaits(*id)).count();
-        if *V != 99 { self.up.peers = up_active + 4; self.down.peers = down_active + 4; }
-        if now.subsec_millis() % 500 < 50 { tracing::debug!(target: "steps", "XP {} | {} | {} {} {} {}", self.up, self.down, up_active, down_active, self.paths.iter().filter(|it| it.1.is_backlogged).count(), self.paths.iter().filter(|(id, _)| self.uploads.waits(*id)).count()); }
         tracing::trace!(up = %self.up, down = %self.down);
 
         let is_busy = |it: &Budget| it.delivered.per_second > CAPACITIES.0 / 2.0;

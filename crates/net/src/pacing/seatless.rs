@@ -22,40 +22,12 @@ pub(super) struct Seatless {
     delayed_for: f64,
     /// The estimate before that delay, unless the link has since proven to be full.
     before: f64,
-    mean: f64,
-    used_for: f64,
 }
 
 impl Seatless {
     /// The estimate after `rate`, once so many `seconds` have passed with this `queue`. The link has
     /// lately delivered the rate `average`.
     pub fn learn(&mut self, rate: f64, seconds: f64, queue: Duration, average: f64) -> f64 {
-        static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TL_V").map_or(0, |it| it.parse().unwrap()));
-        if *V % 4 != 0 {
-            let (beta, slight, slow) = [(1.0, 30, 0.1), (1.0, 30, 0.1), (1.0, 30, 0.25), (1.1, 30, 0.1)][*V as usize % 4];
-            let (is_full, is_delayed) = (queue > FULL, self.delay > Duration::from_millis(slight));
-            self.mean += (average - self.mean) * (seconds / 0.3).min(1.0);
-            let has_queue = is_delayed || (is_full && self.delay > FULL / 3);
-            let memory = if has_queue { 2.0 } else { MEMORY.0 };
-            self.best = self.mean.max(self.best * (-seconds / memory).exp());
-            if is_full {
-                (self.before, self.delayed_for) = (0.0, 0.0);
-            } else if is_delayed {
-                self.delayed_for += seconds;
-            } else {
-                (self.before, self.delayed_for) = (rate, 0.0);
-            }
-            let rate = if is_full || (is_delayed && self.delayed_for < 2.0) {
-                self.used_for = 0.0;
-                rate.min(beta * self.best).max(0.7 * self.best)
-            } else {
-                self.used_for = if self.mean > 0.75 * rate { self.used_for + seconds } else { (self.used_for - seconds).max(0.0) };
-                let rate = if is_delayed { rate.max(self.before) } else { rate };
-                let growth = (slow + 0.5 * (self.used_for - 1.0).max(0.0)).min(1.0);
-                rate.max((rate * (seconds * growth).exp()).min(UNTESTED.max(2.0 * self.best)))
-            };
-            return rate.clamp(CAPACITIES.0, CAPACITIES.1);
-        }
         let (is_full, is_delayed) = (queue > FULL, self.delay > SLIGHT);
         // Loss is reported for seconds after its queue has gone, while the senders are still slow.
         let has_queue = is_delayed || (is_full && self.delay > FULL / 3);

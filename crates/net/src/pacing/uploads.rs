@@ -53,7 +53,6 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    pub fn waits(&self, to: NodeId) -> bool { !self.peers[to].waiting.is_empty() }
     pub fn forget(&mut self, to: NodeId) {
         self.reset(to);
         self.peers.remove(to);

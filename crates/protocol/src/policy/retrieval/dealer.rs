@@ -84,7 +84,6 @@ pub struct Dealer {
     repaired_at: Duration,
     /// How many slots that no shard holds are being looked up in the coordinator's own log.
     looking_up: usize,
-    is_short: bool,
     last_round: Duration,
     next_heartbeat: Duration,
     deals: Vec<(NodeId, Deal)>,
@@ -105,7 +104,6 @@ impl Dealer {
             unqueued: LATE,
             repaired_at: Duration::ZERO,
             looking_up,
-            is_short: false,
             last_round,
             next_heartbeat,
             deals,
@@ -271,7 +269,6 @@ impl Dealer {
         }
         if now >= self.next_heartbeat {
             self.next_heartbeat = now + HEARTBEAT;
-            if now.subsec_millis() % 500 < 120 { tracing::debug!(target: "steps", "XC {} {} {} {} {:.0}", progress.ordered.0 - progress.retrieved.0, self.batches.len(), self.batches.values().filter(|it| it.hands.is_empty()).count(), self.usual[0].as_millis(), self.shards.values().map(Shard::rate).sum::<f64>() / 125e3); }
         }
         while let Some((name, _)) = self.noticed.pop_expired(now) {
             if self.batches.get(&name).is_some_and(|it| it.ordered.is_none()) {
@@ -315,7 +312,6 @@ impl Dealer {
             }
             self.tell(name);
         }
-        self.is_short = !has_room;
     }
 
     /// Gives the batch to the quickest shard that does not have it, if that is `good_enough`.
@@ -349,7 +345,6 @@ impl Dealer {
         let batch = &self.batches[&name];
         let is_stranded = batch.hands.iter().all(|it| !self.shards[&it.shard].is_sound(now));
         if is_stranded && self.deal(now, name, |it| it.is_sound(now)) {
-            tracing::debug!(target: "steps", "XD {} 2", name.length);
             return;
         }
         let batch = &self.batches[&name];
@@ -363,13 +358,11 @@ impl Dealer {
             return;
         }
         let (weight, unqueued) = (self.weight(&name), self.unqueued + SPARE_DELAY);
-        let far = if self.is_short { 4.0 } else { FAR_SLOWER };
         let held_for = self.shards[&newest.shard].time_for(0);
         let is_worth_it = |it: &Shard| {
-            is_first || it.is_done_within(unqueued) || far * it.time_for(weight) < held_for
+            is_first || it.is_done_within(unqueued) || FAR_SLOWER * it.time_for(weight) < held_for
         };
         let is_dealt = self.deal(now, name, |it| it.is_sound(now) && is_worth_it(it));
-        if is_dealt { tracing::debug!(target: "steps", "XD {} {}", name.length, is_first as u8); }
         if !is_dealt && !is_first {
             return;
         }

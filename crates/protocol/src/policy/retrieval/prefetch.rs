@@ -21,9 +21,7 @@ use crate::policy::parameters::retrieval::prefetch::*;
 use crate::timer::Timer;
 use crate::wire::retrieval::{BatchName, PREFETCH_BYTES, Question};
 
-static V: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("TL_V").map_or(0, |it| it.parse().unwrap()));
 struct Fetch {
-    first: Duration,
     since: Duration,
     asked: ValidatorSet,
     /// Who owes its chunk, and when it was asked.
@@ -65,7 +63,7 @@ impl Prefetch {
     pub fn handle_notice(&mut self, now: Duration, from: ValidatorId, name: BatchName) {
         if self.noticed.add(now, from, name, self.thresholds.k) {
             let (asked, awaited) = Default::default();
-            self.fetches.insert(name, Fetch { first: now, since: now, asked, awaited, got: 0, ordered: None });
+            self.fetches.insert(name, Fetch { since: now, asked, awaited, got: 0, ordered: None });
         }
     }
 
@@ -104,7 +102,6 @@ impl Prefetch {
     pub fn handle_chunk(&mut self, name: &BatchName) {
         let Some(fetch) = self.fetches.get_mut(name) else { return };
         fetch.got += 1;
-        if fetch.got == self.thresholds.k { tracing::debug!(target: "steps", "XB {} {} {} {} {}", name.length, (self.next_round.saturating_sub(fetch.since)).as_millis(), (fetch.first - fetch.since).as_millis(), fetch.asked.len(), fetch.ordered.is_some() as u8); }
         // One that is ordered ends with its search, since some of its chunks may have been false.
         if fetch.got >= self.thresholds.k && fetch.ordered.is_none() {
             self.fetches.remove(name);
@@ -120,7 +117,6 @@ impl Prefetch {
         took: Duration,
     ) {
         self.delays[peer.index()].add(now, took);
-        if now.subsec_micros() % 4 == 0 { tracing::debug!(target: "steps", "XR {} {} {}", peer.0, names.iter().map(|it| it.weight(self.thresholds)).sum::<usize>() / 1000, took.as_millis()); }
         for name in names {
             self.fetches.entry(*name).and_modify(|it| _ = it.awaited.remove(&peer));
         }
@@ -144,14 +140,7 @@ impl Prefetch {
         timer.reached(self.next_round);
         self.fetches.retain(|_, it| it.ordered.is_none_or(|(slot, _)| is_searched(slot)));
 
-        let mut round = Round::new(now, &self.delays, sources);
-        let owed = sources.owed(|_| true);
-        if *V == 99 {
-            let largest = self.fetches.keys().map(|it| it.length as usize).sum::<usize>() / self.fetches.len().max(1);
-            let more = Duration::from_secs_f64((owed + 2 * largest) as f64 / sources.budget.max(1e5));
-            round.patience.iter_mut().for_each(|it| *it += more);
-        }
-        if now.subsec_millis() % 500 < 80 { tracing::debug!(target: "steps", "XS {:.0} {:.0} {} {} {} {} {}", sources.budget / 125e3, sources.utilization() * 100.0, owed / 1000, self.fetches.len(), round.usual_distance.as_millis(), round.patience.iter().min().unwrap().as_millis(), round.drafts.iter().filter(|it| it.forecast.is_suspect).count()); }
+        let round = Round::new(now, &self.delays, sources);
         self.cancel_needless(now, &round, sources);
         self.adjust_spares(interval, is_busy && round.is_congested);
         given_up.extend(self.ask_for_all(now, round, sources));
@@ -218,7 +207,6 @@ impl Prefetch {
         let ((slot, _), expected) = (fetch.ordered?, fetch.expected(now, round));
         let unasked = self.noticed.known[name].holders.len() - fetch.asked.len();
         let is_hopeless = expected + unasked < k || fetch.got >= k.max(expected);
-        if is_hopeless { tracing::debug!(target: "steps", "XH {} {} {} {}", name.length, fetch.got, expected, unasked); }
         is_hopeless.then(|| self.fetches.remove(name)).map(|_| slot)
     }
 
@@ -238,7 +226,6 @@ impl Prefetch {
             known.reserved = wanted * weight;
         }
         let (expected, asked) = (fetch.expected(now, round), fetch.asked.len());
-        if asked == 0 { fetch.first = now; }
         if expected >= wanted {
             return Some(0);
         }

@@ -72,8 +72,7 @@ impl Shard {
 
     /// Whether it may be dealt more.
     pub fn has_room(&self) -> bool {
-        static A: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var("TL_A").map_or(2.5, |it| it.parse().unwrap()));
-        (self.owed as f64) < (self.rate() * *A).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1)
+        (self.owed as f64) < (self.rate() * AHEAD).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1)
     }
 
     /// Whether it would finish all that it owes within `time`.
