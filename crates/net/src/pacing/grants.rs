@@ -62,6 +62,11 @@ impl Grants {
         source.received < source.most_granted
     }
 
+    /// How many sources owe an answer.
+    pub fn busy_sources(&self) -> usize {
+        self.sources.iter().filter(|(_, it)| it.received < it.expected).count()
+    }
+
     /// Returns how many of the `bytes` came without credit.
     pub fn on_received(&mut self, from: NodeId, bytes: usize) -> usize {
         let source = &mut self.sources[from];

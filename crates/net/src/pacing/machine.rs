@@ -373,6 +373,10 @@ impl Pacing {
         self.up.capacity.are_peers_full = full_peers + f + 1 >= self.seats.len();
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
+        if self.down.capacity.seatless.is_some() {
+            // It asks other validators for each batch, and has no votes that their sockets could delay.
+            self.down.peers = self.up.peers.min(self.grants.busy_sources() + seatless::NEWCOMERS);
+        }
         self.votes.tick(seconds);
         self.grants.on_rate(self.down.capacity.rate);
         // On a lopsided link, a download's acknowledgements could fill the uplink.

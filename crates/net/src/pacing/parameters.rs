@@ -94,7 +94,16 @@ pub mod seatless {
     /// In seconds: after this long without a break, it no longer does.
     pub const LASTING: f64 = 1.0;
     /// In seconds: how long the best that was delivered is remembered, and how long while there is a queue.
-    pub const MEMORY: (f64, f64) = (6.0, 1.0);
-    /// The estimate grows by the first share a second, and by one more for each second, up to the second.
-    pub const GROWTH: (f64, f64) = (0.25, 1.5);
+    pub const MEMORY: (f64, f64) = (6.0, 2.0);
+    /// In seconds: what is delivered is averaged over this much more.
+    pub const SMOOTHING: f64 = 0.3;
+    /// A queue leaves the estimate no lower than this share of that best.
+    pub const LEAST: f64 = 0.7;
+    /// The estimate is used up while the link delivers this share of it.
+    pub const USED_UP: f64 = 0.75;
+    /// It grows by this share a second for each second of that, but within the limits of `GROWTH`.
+    pub const BOLDNESS: f64 = 0.5;
+    pub const GROWTH: (f64, f64) = (0.25, 1.0);
+    /// Its link is shared among the sources that owe an answer, and so many more.
+    pub const NEWCOMERS: usize = 4;
 }

@@ -145,8 +145,9 @@ pub mod dealing {
     /// A shard that is given little shows a low rate, however fast its link. So while it is below the mean
     /// and takes no longer than usual, its batches count this many times.
     pub const ENCOURAGEMENT: f64 = 1.5;
-    /// In seconds of its rate: how much a shard may owe.
-    pub const AHEAD: f64 = 1.5;
+    /// In seconds of its rate: how much a shard may owe. A batch is owed until its last chunk comes, which
+    /// takes over a second from busy validators, and the link must have other work meanwhile.
+    pub const AHEAD: f64 = 2.5;
     /// In bytes: the least and the most that it may owe, whatever its rate.
     pub const AHEAD_BYTES: (f64, f64) = (2e6, 128e6);
     /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.

@@ -352,6 +352,9 @@ impl Dealer {
         let late = if batch.is_repair() { REPAIR_LATE } else { LATE };
         let usual =
             if newest.is_fetched { self.usual[1] } else { self.usual[0].max(newest.expected) };
+        // Waits vary by as much as the shards' queues are long.
+        let queues = self.usual[0].saturating_sub(self.unqueued);
+        let late = if is_first || newest.is_fetched { late } else { late + queues };
         let wait = (usual + late) * (1 << batch.repeats.min(DOUBLINGS));
         let awaits_slot = newest.is_fetched && batch.ordered.is_none();
         if awaits_slot || now < newest.since + wait {

@@ -27,6 +27,9 @@ struct Shard {
     generation: u64,
     /// Oldest first: when its first chunk can come, and how many bytes are missing.
     fetches: Vec<(Duration, BatchName, f64)>,
+    /// The last chunk of a batch comes up to this long after the others, and the link is free meanwhile.
+    straggling: Duration,
+    stragglers: BTreeMap<BatchName, Duration>,
     fetched: BTreeSet<BatchName>,
     to_keep: BTreeMap<BatchName, Ordered>,
     held: BTreeMap<Slot, Leaf>,
@@ -43,6 +46,7 @@ impl Shard {
             }
             Deal::Drop(name, _) => {
                 self.fetches.retain(|it| it.1 != name);
+                self.stragglers.remove(&name);
                 self.fetched.remove(&name);
                 self.to_keep.remove(&name);
                 return;
@@ -65,7 +69,8 @@ impl Shard {
                 }));
             }
         };
-        if !self.fetched.contains(&name) && self.fetches.iter().all(|it| it.1 != name) {
+        let has_it = self.fetched.contains(&name) || self.stragglers.contains_key(&name);
+        if !has_it && self.fetches.iter().all(|it| it.1 != name) {
             self.fetches.push((now + ROUND_TRIP, name, name.length.into()));
         }
     }
@@ -78,6 +83,9 @@ impl Shard {
             (room, *missing) = ((room - *missing).max(0.0), (*missing - room).max(0.0));
         }
         for (_, name, _) in self.fetches.extract_if(.., |it| it.2 == 0.0) {
+            self.stragglers.insert(name, now + self.straggling * (name.length % 100) / 100);
+        }
+        for (name, _) in self.stragglers.extract_if(.., |_, at| *at <= now) {
             self.fetched.insert(name);
             self.reports
                 .extend((!self.to_keep.contains_key(&name)).then_some(Report::Fetched(name)));
@@ -298,6 +306,20 @@ fn a_backlog_is_worked_off_at_the_speed_of_the_links_though_one_shard_is_thin() 
     assert!(behind < 100, "{behind} slots");
     let (_, downloads) = mirror.settle(2);
     assert!(downloads < 1.03, "{downloads}");
+}
+
+#[test]
+fn a_backlog_is_worked_off_with_few_second_deals_though_last_chunks_come_seconds_late() {
+    let mut mirror = Mirror::new(0, 24, 20.0);
+    mirror.run(3, 2500.0);
+    for (shard, mbps) in mirror.shards.iter_mut().zip([40.0, 100.0, 160.0, 300.0].iter().cycle()) {
+        (shard.bytes_per_s, shard.straggling) = (mbps * MBPS, Duration::from_secs(2));
+    }
+    // The links need 5.5 s for the backlog. Late chunks alone keep about 400 slots waiting.
+    mirror.run(15, 2500.0);
+    let behind = mirror.admitted as u64 - mirror.retrieved.0;
+    let (_, downloads) = mirror.settle(30);
+    assert!(behind < 700 && downloads < 1.02, "{behind} slots, {downloads}");
 }
 
 #[test]
