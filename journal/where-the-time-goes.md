@@ -197,6 +197,30 @@ Written before the run. What is the highest load of 2 KB payments that keeps the
 
 Reading the code gives two suspects for the shards. A chunk's patience leaves out the time that its bytes take. And a socket's pace is an even share among all 202 peers, though few of them download at a time. Both need 72 shards and 128 validators to show, so the cluster has 203 machines. Within one run, half of the shards and half of the validators try each mend, and every request is timed.
 
+### The answer, for 51499aa7
+
+These are one run each. Other tenants took 4 to 5% of the median machine's processors, which is a third of what they took before, and up to 61%. No answer was wrong. In the runs with 2 KB, only 11 to 30% of the receipts were compared with the log, since no machine can read all of it in the time allowed.
+
+| | 100,000 of 2 KB, 15 to 45 s | `iso-128`, 15 to 60 s |
+| --- | --- | --- |
+| **until saved** | **996 / 3,712** | **1,336 / 2,736** |
+| the limit | 344 / 453 | 345 / 453 |
+| first offer until half of the machines have voted | 256 / 454 | 293 / 747 |
+| until the last has | 573 / 1,215 | 602 / 1,388 |
+| first offer until half of the machines have the block | 726 / 1,299 | 992 / 2,035 |
+| the block until two mirrors have its contents | 136 / 366 | 7,616 / 8,685 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 56%, 73% | 62%, 77% |
+| the uplink in use | 26%, 73% | 49%, 82% |
+| the tunnel's one thread: the median machine, and the busiest | 49%, 81% | 62%, 84% |
+
+- **Saving at 2 KB is far better than the last run had shown,** whose p99 was 21 s. We cannot tell how much of that is the quieter machines.
+- **The p99 at the lower load is one firm's.** The machine of its gateway lost 60% of its processors for 20 s. The other 39 firms had a p99 of 1.0 to 2.2 s.
+- **The tail at the full load is of batches that are parked behind one on a thin carrier.** The quota of five batches a second for each lane spreads the 280 batches of a second over 114 lanes. So 6% go to links under 150 Mbps. Under 100 Mbps a certificate takes 760 ms at the median, and on thick links 360. We infer the parking from batches that had their certificates 1.2 to 2 s before their slots.
+- **Both suspects for the shards were innocent.** [Three other things](decisions/reading/shards-at-2-kb.md) were not.
+
+**`liars-128` ends, and every promise holds.** Its p99 was 4,159 ms against 2,500, its longest wait 6,013 against 5,000, and the payee's p99 6,239 against 3,500. From 21 s on, the median was 1.2 to 1.8 s and the p99 under 2.7 s, whether the 42 lied or were silent.
+So the miss is the six seconds after the lies begin. The leader was a liar, and was replaced within 0.7 s. But the rotation then chose a validator in South America, which needed 1.3 to 2.1 s for each of seven blocks before it was replaced too. A rotation that knows who is well placed would change a rule of agreement, and was not tried.
+
 ## What stands in the way
 
 No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
