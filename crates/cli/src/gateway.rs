@@ -84,6 +84,12 @@ pub struct Args {
     /// that time which this folder lacks
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
+    /// Confirm that the log dated this account's payments rightly before the cut-over to protocol 5, so that the folder may forget old ones at once
+    // Gains that a full folder pays at once after the cut-over, and not one retention later. Off because no program
+    // can check it, and a key could be paid twice if it were false. Turn it on for the cut-over, after the check in
+    // docs/upgrading.md. See journal/bugs/gateway/two-wrong-clocks-before-the-cut-over.md.
+    #[arg(long, env = "TIDELOG_CONFIRM_EARLIER_TIMES")]
+    confirm_earlier_times: bool,
     /// The memory for payments that have no outcome yet
     #[arg(long, default_value_t = 128, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -208,6 +214,7 @@ pub async fn run(args: Args) -> Result<()> {
         deadline: args.deadline,
         needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
         forgets_earlier_keys: args.forget_earlier_keys,
+        confirms_earlier_times: args.confirm_earlier_times,
     });
     let gateway = Gateway::open(client, config(paying)).await?;
     announce(&gateway);

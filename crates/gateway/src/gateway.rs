@@ -67,6 +67,8 @@ pub struct Paying {
     pub needed_retention: Duration,
     /// Whether the operator has said that no key from before signed payments will be retried.
     pub forgets_earlier_keys: bool,
+    /// Whether the operator has confirmed the times from before protocol 5 (rule T6).
+    pub confirms_earlier_times: bool,
 }
 
 /// A gateway that has its folder and its socket.
@@ -173,7 +175,12 @@ fn start_paying(
     let Paying { disk_bytes, pending_bytes, deadline, needed_retention, .. } = paying;
     let founding_protocol = client.cluster().charters()[0].signers().rules().protocol;
     let has_earlier = !founding_protocol.is_signed_only() && !paying.forgets_earlier_keys;
-    let retention = Retention { has_earlier, needed: needed_retention, ..Retention::default() };
+    let retention = Retention {
+        has_earlier,
+        needed: needed_retention,
+        confirms_earlier_times: paying.confirms_earlier_times,
+        ..Retention::default()
+    };
     let committee = client.cluster().charter().signers().clone();
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.

@@ -118,6 +118,13 @@ pub enum Refusal {
     )]
     LacksBatches(u64),
     #[error(
+        "this gateway can take new keys only if those that were paid before slot {0} have outlived their \
+         retention. Clocks from before the cut-over to protocol 5 say so, but nothing can prove that. If your own \
+         records agree, restart it with --confirm-earlier-times. Otherwise wait for one retention after the cut-over, \
+         or give it a --disk-mb that holds all of the account's keys"
+    )]
+    EarlierTimes(Slot),
+    #[error(
         "the charter keeps this account's keys for {stated}, and this gateway's --keep-hours asks for {needed}, \
          so it takes no new key. Have a charter state that much, with `tidelog charter draft --key-retention`, \
          or see that no application retries for longer than {stated}, and restart without --keep-hours"
@@ -233,6 +240,7 @@ impl Refusal {
             | Self::Device(_)
             | Self::LacksEarlier(_)
             | Self::LacksBatches(_)
+            | Self::EarlierTimes(_)
             | Self::ShortRetention { .. }
             | Self::ClockAhead { .. }
             | Self::Behind(_)

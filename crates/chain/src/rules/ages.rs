@@ -27,7 +27,8 @@ pub struct Age {
 }
 
 /// How old a batch was when an earlier release last ran on its folder. Only beats add to that.
-/// That release believed every leap of its clock, so the earlier log's minutes must agree.
+/// That release believed every leap of its clock, so the earlier log's minutes must agree. Both can
+/// have been wrong, so it counts only once the gateway's operator has confirmed them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HeadStart {
     /// For how long that release had run since it read the batch.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_core::{Account, Beat, Cluster, Slot, Timestamp};
 
-use super::ages::Age;
+use super::ages::{Age, HeadStart};
 
 /// The retention that each charter of protocol 5 has stated for one account, oldest first, with the
 /// first slot of its epoch. While there is none, no key may be forgotten.
@@ -48,6 +48,9 @@ pub struct Retention {
     pub needed: Duration,
     /// The time of the last block before protocol 5, if there is one and it has a time.
     pub cut_over_at: Timestamp,
+    /// Whether the operator has confirmed the times from before protocol 5. Otherwise no
+    /// [`HeadStart`] counts, and keys of that time are as young as the cut-over.
+    pub confirms_earlier_times: bool,
     /// Whether the account may have keys from before its chain, which only an earlier release's
     /// outbox knows. Nothing in the log ties an outbox to an account, so that holds for every
     /// account of a log that had unsigned payments.
@@ -150,7 +153,13 @@ impl Horizon {
         has_no_keys || self.life_left(end, age).is_zero()
     }
 
-    /// Whether that holds as far as their `running` age goes.
+    /// Whether it may not, but could if the operator confirmed the times from before protocol 5.
+    pub fn awaits_confirmation(&self, end: Slot, age: Age) -> bool {
+        let confirmed_age = age.least(self.beat, self.retention.cut_over_at);
+        !self.may_lack(end, age) && confirmed_age >= self.retention.before(end)
+    }
+
+    /// Whether it may lack them as far as their `running` age goes.
     pub(super) fn has_outrun(&self, end: Slot, running: Duration) -> bool {
         running >= self.retention.before(end)
     }
@@ -160,7 +169,10 @@ impl Horizon {
         self.may_lack(slot, age) && self.floor.is_none_or(|it| slot <= it)
     }
 
-    fn life_left(&self, end: Slot, age: Age) -> Duration {
+    fn life_left(&self, end: Slot, mut age: Age) -> Duration {
+        if !self.retention.confirms_earlier_times {
+            age.head_start = HeadStart::default();
+        }
         self.retention.before(end).saturating_sub(age.least(self.beat, self.retention.cut_over_at))
     }
 

@@ -35,6 +35,7 @@ fn after_the_cut_over(counter: u64) -> World {
 fn former_standby(world: &mut World, watched: Duration, is_cramped: bool) -> Copy {
     let mut standby = world.start(config(0));
     standby.config.retention.cut_over_at = today();
+    standby.config.retention.confirms_earlier_times = true;
     let counted_by = Some(today().minus(Duration::from_hours(24)));
     let head_start = HeadStart { span: watched, until: Some(world.log.beat()), counted_by };
     let age = Age { running: Duration::from_hours(24), head_start, ..Age::default() };

@@ -344,7 +344,7 @@ impl Session {
                         let refusal = request::check_new(charter.rules(), request).err();
                         let is_full =
                             spare < needed && self.folder.spare_bytes() < room_for(request);
-                        let refusal = refusal.or(is_full.then_some(Refusal::Full));
+                        let refusal = refusal.or(is_full.then(|| state.blame_age(Refusal::Full)));
                         refusal.or((taken >= most).then_some(Refusal::Overloaded)).map(Err)
                     }
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
@@ -554,6 +554,9 @@ impl Session {
             }),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
             lacks_batches_for: self.payer.lacks_batches_for(),
+            unconfirmed_before: self
+                .folder
+                .unconfirmed_before(self.payer.running_time(), self.payer.horizon()),
             awaits_beats: self.payer.awaits_beats() || self.folder.awaits_beats(),
             retention: self.payer.horizon().retention(),
             needed_retention: self.needed_retention,

@@ -250,6 +250,16 @@ impl History {
         known.is_some_and(|(segment, age)| horizon.may_lack(segment.opening.tip.next_slot, age))
     }
 
+    /// The slot before which it could lack keys, if only the times from before protocol 5 were
+    /// confirmed. That is its beginning, or the end of the segment that it would forget next.
+    pub fn unconfirmed_before(&self, now: Duration, horizon: &Horizon) -> Option<Slot> {
+        (usize::from(self.ages.has_expired)..=1).rev().find_map(|place| {
+            let end = self.segments.get(place)?.opening.tip.next_slot;
+            let age = self.ages.before(place, self.time(now))?;
+            horizon.awaits_confirmation(end, age).then_some(end)
+        })
+    }
+
     /// Notes it once the keys that precede it have expired, so that a start needs no proof of that.
     pub fn note_expiry(&mut self, now: Duration, horizon: &Horizon) {
         if !self.ages.has_expired && self.may_begin_at(0, now, horizon) {

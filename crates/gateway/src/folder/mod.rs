@@ -38,7 +38,7 @@ use bytes::Bytes;
 use tidelog_chain::{
     Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing, Tip,
 };
-use tidelog_core::{Ack, Beat, OrderProof, Position, Receipt};
+use tidelog_core::{Ack, Beat, OrderProof, Position, Receipt, Slot};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -258,6 +258,12 @@ impl Folder {
     pub fn awaits_beats(&self) -> bool {
         self.is_short_of(self.lacked_bytes)
             || self.history.as_ref().is_some_and(History::awaits_beat)
+    }
+
+    /// A slot before which keys would have expired, if its operator confirmed the times from before
+    /// protocol 5 (rule T6).
+    pub fn unconfirmed_before(&self, now: Duration, horizon: &Horizon) -> Option<Slot> {
+        self.history.as_ref()?.unconfirmed_before(now, horizon)
     }
 
     /// Notes a `beat` that the log had not passed when this process locked the folder.

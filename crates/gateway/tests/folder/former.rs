@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_chain::{Preceding, Role};
-use tidelog_core::Beat;
+use tidelog_core::{Beat, Slot};
 use tidelog_gateway::Error;
 use tidelog_gateway::folder::{Folder, Owner};
 use tidelog_store::{Disk, FolderDisk, MemoryDisk};
@@ -191,6 +191,55 @@ fn a_clock_that_leapt_under_an_earlier_release_ages_no_key_after_the_cut_over() 
         gateway.finish(&mut log).unwrap();
         gateway.check(&log).unwrap();
     }
+}
+
+fn unconfirmed_before(gateway: &Gateway) -> Option<Slot> {
+    gateway.folder.unconfirmed_before(gateway.payer.running_time(), gateway.payer.horizon())
+}
+
+/// The folder and the log both say that hours have passed, as they would if both clocks had leapt.
+#[test]
+fn two_clocks_of_an_earlier_release_make_no_key_old_unless_the_operator_confirms_them() {
+    let (disk, mut log) = folder_of_ec3b636a(20, true);
+    let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
+    fill(&mut gateway, &mut log);
+    gateway.check(&log).unwrap();
+    assert!(gateway.folder.usage().is_full);
+    let named = unconfirmed_before(&gateway).unwrap();
+    assert!(gateway.position(0).unwrap().unwrap().slot < named);
+
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
+    assert_eq!((gateway.position(0).unwrap(), unconfirmed_before(&gateway)), (None, None));
+}
+
+#[test]
+fn keys_that_were_forgotten_by_two_clocks_take_a_confirmation_a_larger_folder_or_a_retention() {
+    let refusing = || {
+        let (disk, mut log) = folder_of_ec3b636a(60, true);
+        let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
+        gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
+        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Starting));
+        assert!(gateway.position(59_999).unwrap().is_some());
+        assert!(unconfirmed_before(&gateway) >= Some(gateway.payer.reach().first_slot));
+        (disk, log, gateway)
+    };
+
+    let (disk, ..) = refusing();
+    assert_eq!(Gateway::open(&disk, SMALL).unwrap().payer.role(), Role::Standby);
+
+    let (disk, mut log, _) = refusing();
+    let larger = Limits { disk_bytes: 40_000_000, ..SMALL };
+    let mut gateway = Gateway::open_unconfirmed(&disk, larger).unwrap();
+    gateway.finish(&mut log).unwrap();
+    gateway.check(&log).unwrap();
+
+    let (_, mut log, mut gateway) = refusing();
+    gateway.wait(&mut log, HOUR - HOUR / 60).unwrap();
+    assert_eq!(gateway.payer.role(), Role::Starting);
+    gateway.wait(&mut log, HOUR / 30).unwrap();
+    assert_eq!(unconfirmed_before(&gateway), None);
+    gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
 }
 
 #[test]
