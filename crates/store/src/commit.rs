@@ -21,6 +21,8 @@ pub struct Commit {
     pub(crate) binds: bool,
     /// What the journal is to say of its witness from now on.
     pub witnessed: Option<Witnessed>,
+    /// The counter of the last stamp among its steps, which gets a [mark](crate::Store::mark_of).
+    pub stamp: Option<u64>,
     pub(crate) sizes: Option<Sizes>,
 }
 
@@ -85,8 +87,17 @@ impl Commit {
 
     /// Whether there is nothing to write.
     pub fn is_empty(&self) -> bool {
-        let Self { records, chunks, blocks, own, chunk_losses: _, witnessed: _, binds, sizes } =
-            self;
+        let Self {
+            records,
+            chunks,
+            blocks,
+            own,
+            chunk_losses: _,
+            witnessed: _,
+            stamp: _,
+            binds,
+            sizes,
+        } = self;
         records.is_empty()
             && chunks.is_empty()
             && blocks.is_empty()

@@ -107,4 +107,4 @@ pub use shard::ShardStore;
 pub use shard_fsck::{ShardInspection, fsck_shard};
 pub use store::Store;
 pub use turns::Turns;
-pub use witness::{Lineage, Witness};
+pub use witness::{Lineage, Marked, Witness};

@@ -48,7 +48,15 @@ pub struct Witness {
     /// Its lineage, as that was last read or written.
     lineage: Option<Bytes>,
     patience: Duration,
-    was_refused: bool,
+}
+
+/// What a note says.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Marked<T> {
+    /// The stamp.
+    pub stamp: T,
+    /// The [mark](Store::mark_of) that the journal has for it. Earlier releases wrote none.
+    pub mark: Option<u64>,
 }
 
 /// What a witness knows of the validator's other witnesses. A place without one is no witness yet.
@@ -130,7 +138,6 @@ impl Witness {
             key,
             lineage: None,
             patience: PATIENCE,
-            was_refused: false,
         }
     }
 
@@ -145,12 +152,6 @@ impl Witness {
         archive.note_trouble()
     }
 
-    /// Whether its last write is known never to take effect. Only a bucket's nonces show that, since
-    /// a file server may refuse a rename for that rename's own effect.
-    pub fn was_refused(&self) -> bool {
-        self.was_refused
-    }
-
     /// Where it is.
     pub fn site(&self) -> Site {
         match &self.place {
@@ -162,12 +163,18 @@ impl Witness {
     /// The stamps of all its notes that are neither damaged nor forged. A folder has several if a backup was
     /// copied into it.
     pub fn read<T: Serialize + DeserializeOwned + FromStr>(&mut self) -> io::Result<Vec<T>> {
+        Ok(self.read_marked()?.into_iter().map(|it| it.stamp).collect())
+    }
+
+    /// The same with their marks.
+    pub fn read_marked<T>(&mut self) -> io::Result<Vec<Marked<T>>>
+    where
+        T: Serialize + DeserializeOwned + FromStr,
+    {
         match &self.place {
             Place::Archive(archive, _) => {
                 let note = archive.get(&self.name)?;
-                // Earlier releases wrote no nonce.
-                let decode = |it| self.decode::<(T, u64)>(it).map(|it| it.0).or(self.decode(it));
-                let stamp = note.as_deref().and_then(decode);
+                let stamp = note.as_deref().and_then(|it| self.decode_note(it));
                 self.place = Place::Archive(archive.clone(), note);
                 Ok(Vec::from_iter(stamp))
             }
@@ -187,20 +194,31 @@ impl Witness {
     /// Puts `stamp` in the place of what was last read or written, durably. After an error, read it again.
     pub fn write<T>(&mut self, stamp: &T) -> io::Result<()>
     where
+        T: Serialize + DeserializeOwned + Display + FromStr + Copy,
+    {
+        self.write_marked(&Marked { stamp: *stamp, mark: None })
+    }
+
+    /// The same with a mark.
+    pub fn write_marked<T>(&mut self, Marked { stamp, mark }: &Marked<T>) -> io::Result<()>
+    where
         T: Serialize + DeserializeOwned + Display + FromStr,
     {
         match &self.place {
             Place::Archive(archive, old) => {
-                let note_with = |nonce: u64| self.encode(&(stamp, nonce)).into();
+                let note_with = |nonce: u64| match mark {
+                    Some(mark) => self.encode(&(stamp, nonce, mark)).into(),
+                    None => self.encode(&(stamp, nonce)).into(),
+                };
                 let note =
                     archive.replace_note(&self.name, old.as_ref(), &note_with, self.patience);
-                self.was_refused = matches!(note, Ok(None));
                 let note = note?.ok_or_else(changed)?;
                 self.place = Place::Archive(archive.clone(), Some(note));
                 Ok(())
             }
             Place::Folder(folder, seen) => {
-                let note = folder.join(format!("{}.{stamp}.{}", self.name, self.mac(stamp)));
+                let note =
+                    folder.join(format!("{}.{stamp}.{}", self.name, self.ending(stamp, *mark)));
                 let seen = seen.as_ref().ok_or_else(changed)?;
                 self.replace::<T>(folder, seen, &note).map_err(|cause| naming(folder, cause))?;
                 if let Place::Folder(_, Some(seen)) = &mut self.place {
@@ -278,7 +296,7 @@ impl Witness {
         old.filter(|it| *it != new).try_for_each(fs::remove_file)
     }
 
-    fn notes_in<T>(&self, folder: &Path) -> io::Result<Vec<(PathBuf, T)>>
+    fn notes_in<T>(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Marked<T>)>>
     where
         T: Serialize + DeserializeOwned + FromStr,
     {
@@ -287,7 +305,7 @@ impl Witness {
             let (path, name) = entry.map(|it| (it.path(), it.file_name()))?;
             let stamp = match name.to_str().and_then(|it| it.strip_prefix(&self.name)) {
                 // Release 0.3.0 stored its note as the content of a file.
-                Some("") => self.decode(&fs::read(&path)?),
+                Some("") => self.decode_note(&fs::read(&path)?),
                 rest => rest.and_then(|it| self.parse(it)),
             };
             notes.extend(stamp.map(|it| (path, it)));
@@ -305,9 +323,27 @@ impl Witness {
         codec::decode(stamp).ok()
     }
 
-    fn parse<T: Serialize + FromStr>(&self, suffix: &str) -> Option<T> {
-        let (stamp, mac) = suffix.strip_prefix('.')?.split_once('.')?;
-        stamp.parse().ok().filter(|stamp| self.mac(stamp).to_string() == mac)
+    /// A note has a stamp, a nonce and a mark. Earlier releases wrote only the stamp.
+    fn decode_note<T: DeserializeOwned>(&self, note: &[u8]) -> Option<Marked<T>> {
+        let marked = self.decode(note).map(|(stamp, _, mark): (T, u64, u64)| (stamp, Some(mark)));
+        let unmarked = || self.decode::<(T, u64)>(note).map(|it| it.0).or(self.decode(note));
+        let (stamp, mark) = marked.or_else(|| Some((unmarked()?, None)))?;
+        Some(Marked { stamp, mark })
+    }
+
+    fn parse<T: Serialize + FromStr>(&self, suffix: &str) -> Option<Marked<T>> {
+        let (stamp, ending) = suffix.strip_prefix('.')?.split_once('.')?;
+        let mark = ending.split_once('-').and_then(|(mark, _)| u64::from_str_radix(mark, 16).ok());
+        let stamp = stamp.parse().ok().filter(|stamp| self.ending(stamp, mark) == ending)?;
+        Some(Marked { stamp, mark })
+    }
+
+    /// What follows the stamp in the name of a note. The MAC is that of a bucket's note with nonce 0.
+    fn ending(&self, stamp: &impl Serialize, mark: Option<u64>) -> String {
+        match mark {
+            Some(mark) => format!("{mark:x}-{}", self.mac(&(stamp, 0_u64, mark))),
+            None => self.mac(stamp).to_string(),
+        }
     }
 
     fn mac(&self, stamp: &impl Serialize) -> Digest {
@@ -327,6 +363,17 @@ impl Store {
     /// What its journal knows of its witness, unless it has never had one.
     pub fn witnessed(&self) -> Option<Witnessed> {
         self.safety.witnessed()
+    }
+
+    /// What to write beside the stamp with this `counter`, which [a commit](crate::Commit::stamp) has
+    /// ended with. It stands for all that the journal said then.
+    pub fn mark_of(&self, counter: u64) -> Option<u64> {
+        self.safety.mark_of(counter)
+    }
+
+    /// Whether a note with this `counter` and `mark` is from another history than the journal's.
+    pub fn disowns(&self, counter: u64, mark: Option<u64>) -> bool {
+        self.safety.disowns(counter, mark)
     }
 }
 

@@ -149,6 +149,7 @@ impl Writer {
             let chunks = Vec::from_iter(steps.iter().flat_map(Step::stored_chunks));
             let writes = steps.iter_mut().flat_map(|step| mem::take(&mut step.writes));
             writes.for_each(|write| stage(&mut commit, write));
+            commit.stamp = steps.iter().rev().find_map(|it| Some(it.stamp?.counter));
             self.cover.stage(&mut commit);
             if let Err(error) = self.commit(&commit) {
                 self.waiting.close();

@@ -10,7 +10,7 @@ use std::io;
 
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Commit, Error, Lineage, NoteTrouble, Site, Store, Witness, Witnessed};
+use tidelog_store::{Commit, Error, Lineage, Marked, NoteTrouble, Site, Store, Witness, Witnessed};
 
 use super::succession::{Appointment, Obstacle, Succession, Surroundings, reach, word_for};
 
@@ -23,25 +23,12 @@ pub struct Gate {
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
     gone: BTreeSet<Site>,
-    /// The highest counter that this process has found on its disk at its start, or written since.
-    reached: u64,
-    /// Since a write has failed: the later stamps that this process may have put there all the same.
-    in_doubt: Option<Vec<WitnessStamp>>,
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
     pub fn new(witness: Witness, surroundings: Surroundings) -> Self {
-        let (reached, gone) = (surroundings.last_counter.unwrap_or(0), BTreeSet::new());
-        Self {
-            witness,
-            surroundings,
-            succession: None,
-            covered: None,
-            gone,
-            reached,
-            in_doubt: None,
-        }
+        Self { witness, surroundings, succession: None, covered: None, gone: BTreeSet::new() }
     }
 
     /// Where the witness is.
@@ -64,20 +51,9 @@ impl Gate {
             None => all.has_gap(),
         };
         let for_a_copy = all.stamps.iter().copied().max_by_key(|it| it.counter);
-        let former = all.former.iter().flat_map(|it| &it.stamps);
-        let stamps =
-            all.stamps.iter().map(|it| self.disowned(*it)).chain(former.copied()).collect();
+        let stamps = all.notes.iter().map(|it| disowned(store, *it)).collect();
         self.succession = Some(all);
         Ok(Testimony { stamps, is_lost, for_a_copy, needs_all_peers: false })
-    }
-
-    /// Moves a `stamp` that another process has written to an incarnation that no disk lists. One that
-    /// is resumed from a snapshot shares its original's, and its disk runs ahead of the witness (rule K7).
-    /// So that disk may list the original's counter, though for other votes.
-    fn disowned(&self, stamp: WitnessStamp) -> WitnessStamp {
-        let is_foreign = stamp.counter > self.reached
-            && self.in_doubt.as_ref().is_some_and(|own| !own.contains(&stamp));
-        if is_foreign { WitnessStamp { incarnation: !stamp.incarnation, ..stamp } } else { stamp }
     }
 
     /// Whether this witness, or the one that a journal names, has come as far as is `known` there.
@@ -169,26 +145,15 @@ impl Gate {
 
     /// Writes a `stamp` that is durable in `store`. What it stands for may leave once this has succeeded.
     pub fn cover(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
-        let is_one_write = self.covered.is_some();
-        let outcome = self.write(store, stamp);
-        if outcome.is_ok() {
-            (self.reached, self.in_doubt) = (stamp.counter, None);
-        } else {
-            let may_land = !(is_one_write && self.witness.was_refused());
-            self.in_doubt.get_or_insert_default().extend(may_land.then_some(stamp));
-        }
-        outcome
-    }
-
-    fn write(&mut self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
+        let note = marked(store, stamp);
         if self.covered.is_some() {
-            self.witness.write(&stamp).map_err(Error::Witness)?;
+            self.witness.write_marked(&note).map_err(Error::Witness)?;
             self.covered = Some(stamp.counter);
             return Ok(());
         }
         let unread = || io::Error::other("it has not been read");
         let all = self.succession.take().ok_or_else(unread).map_err(Error::Witness)?;
-        self.gone = all.complete(&mut self.witness, stamp).map_err(Error::Witness)?;
+        self.gone = all.complete(&mut self.witness, note).map_err(Error::Witness)?;
         self.covered = Some(stamp.counter);
         if store.witnessed().is_none_or(|it| it.site != self.site()) {
             let mut commit = Commit::default();
@@ -201,5 +166,20 @@ impl Gate {
     /// The former witnesses that it has taken over from without retiring them.
     pub(super) fn gone(&self) -> &BTreeSet<Site> {
         &self.gone
+    }
+}
+
+/// The note for a `stamp` that is durable in `store`, and that the witness has yet to pass.
+pub(super) fn marked(store: &Store, stamp: WitnessStamp) -> Marked<WitnessStamp> {
+    Marked { stamp, mark: store.mark_of(stamp.counter) }
+}
+
+/// Moves a stamp that another process has written to an incarnation that no disk lists. One that
+/// is resumed from a snapshot shares its original's, and its disk runs ahead of the witness (rule K7).
+/// So that disk may list the original's counter, though for other votes.
+fn disowned(store: &Store, Marked { stamp, mark }: Marked<WitnessStamp>) -> WitnessStamp {
+    match store.disowns(stamp.counter, mark) {
+        true => WitnessStamp { incarnation: !stamp.incarnation, ..stamp },
+        false => stamp,
     }
 }

@@ -9,7 +9,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Lineage, Site, Witness};
+use tidelog_store::{Lineage, Marked, Site, Witness};
 
 use super::succession::reach;
 use super::trailing::{INTERVAL, stops_within};
@@ -22,12 +22,12 @@ pub(super) struct Lookout {
 }
 
 impl Lookout {
-    /// `stamp` is one that the `present` witness has covered.
-    pub fn post(mut gone: Witness, present: Site, stamp: WitnessStamp) -> Self {
+    /// `note` is one that the `present` witness has covered.
+    pub fn post(mut gone: Witness, present: Site, note: Marked<WitnessStamp>) -> Self {
         let (_stop, stopped) = mpsc::channel();
         thread::spawn(move || {
             let mut pause = INTERVAL;
-            while !retire(&mut gone, &present, stamp).unwrap_or(false)
+            while !retire(&mut gone, &present, note).unwrap_or(false)
                 && !stops_within(&stopped, pause)
             {
                 pause = LONGEST_PAUSE.min(pause + INTERVAL);
@@ -38,7 +38,7 @@ impl Lookout {
 }
 
 /// Returns whether that is done. A folder without a note may only be waiting for its mount.
-fn retire(gone: &mut Witness, present: &Site, stamp: WitnessStamp) -> io::Result<bool> {
+fn retire(gone: &mut Witness, present: &Site, note: Marked<WitnessStamp>) -> io::Result<bool> {
     let (stamps, lineage) = (gone.read()?, gone.read_lineage()?.unwrap_or_default());
     // It is retired already, or is the present witness under another name.
     if lineage.site.iter().chain(&lineage.successor).any(|it| it == present) {
@@ -47,8 +47,8 @@ fn retire(gone: &mut Witness, present: &Site, stamp: WitnessStamp) -> io::Result
     if stamps.is_empty() {
         return Ok(false);
     }
-    if !reach(&stamps, stamp.counter) {
-        gone.write(&stamp)?;
+    if !reach(&stamps, note.stamp.counter) {
+        gone.write_marked(&note)?;
     }
     // Nothing has been read of the witnesses that it leads to, so it goes on leading there.
     let former = lineage.links().cloned().collect();

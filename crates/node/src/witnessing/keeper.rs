@@ -8,11 +8,11 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, MutexGuard};
 use tidelog_protocol::Testimony;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Error, NoteTrouble, Site, Store, Witnessed};
+use tidelog_store::{Error, Marked, NoteTrouble, Site, Store, Witnessed};
 use tokio::sync::watch;
 
 use super::evidence::Evidence;
-use super::gate::Gate;
+use super::gate::{Gate, marked};
 use super::gone::Lookout;
 use super::place::{Folder, HANGS_AFTER};
 use super::sites::Sites;
@@ -36,7 +36,7 @@ pub(crate) struct Keeper {
     evidence: Arc<Evidence>,
     board: Arc<StatusBoard>,
     /// The newest stamp that the witness covers.
-    pub(super) covered: watch::Sender<Option<WitnessStamp>>,
+    pub(super) covered: watch::Sender<Option<Marked<WitnessStamp>>>,
 }
 
 struct State {
@@ -126,7 +126,7 @@ impl Keeper {
 
     /// See [`Gate::cover`]. After an error the next incarnation of ordering judges the witness anew, as a start does.
     pub fn cover(&self, store: &Store, stamp: WitnessStamp) -> Result<(), Error> {
-        let mut state = self.state.lock();
+        let (mut state, note) = (self.state.lock(), marked(store, stamp));
         let outcome = self.watched(true, || state.gate.cover(store, stamp));
         *self.witnessed.lock() = state.gate.witnessed().filter(|_| outcome.is_ok());
         let trouble = state.gate.trouble();
@@ -145,13 +145,13 @@ impl Keeper {
                 if !lookouts.contains_key(site)
                     && let Ok(witness) = self.sites.at(site)
                 {
-                    lookouts.insert(site.clone(), Lookout::post(witness, gate.site(), stamp));
+                    lookouts.insert(site.clone(), Lookout::post(witness, gate.site(), note));
                 }
             }
             let vouch = |it: &mut Testimony| (it.is_lost, it.needs_all_peers) = (false, false);
             self.evidence.update(|it| it.witness.iter_mut().for_each(vouch));
         }
-        self.covered.send_replace(Some(stamp));
+        self.covered.send_replace(Some(note));
         Ok(())
     }
 

@@ -11,7 +11,7 @@ use std::io;
 
 use tidelog_core::BlockNumber;
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Lineage, Site, Store, Witness};
+use tidelog_store::{Lineage, Marked, Site, Store, Witness};
 
 /// Makes the witness at a site callable.
 type Open = Box<dyn Fn(&Site) -> io::Result<Witness> + Send>;
@@ -100,6 +100,8 @@ pub(super) struct Former {
 pub(super) struct Succession {
     /// The notes of the present witness.
     pub stamps: Vec<WitnessStamp>,
+    /// The notes of all the witnesses, with their marks.
+    pub notes: Vec<Marked<WitnessStamp>>,
     /// Its lineage as it is stored, and as it counts.
     stored: Option<Lineage>,
     lineage: Lineage,
@@ -112,7 +114,8 @@ pub(super) struct Succession {
 impl Succession {
     /// Reads the `present` witness, and every other that it or `store` leads to.
     pub fn trace(present: &mut Witness, store: &Store, around: &Surroundings) -> io::Result<Self> {
-        let (site, stamps, stored) = (present.site(), present.read()?, present.read_lineage()?);
+        let (site, notes) = (present.site(), present.read_marked()?);
+        let (stamps, stored) = (stamps_of(&notes), present.read_lineage()?);
         let mut listed = store.witnesses().map_err(io::Error::other)?;
         let lineage = match &stored {
             Some(lineage) => lineage.clone(),
@@ -127,7 +130,7 @@ impl Succession {
             listed.extend(around.first_witness.clone());
         }
         let (is_rehearsal, (former, passed_over)) = (around.is_rehearsal, Default::default());
-        let mut all = Self { stamps, stored, lineage, former, passed_over, is_rehearsal };
+        let mut all = Self { stamps, notes, stored, lineage, former, passed_over, is_rehearsal };
         all.follow_links(&site, listed, store, around)?;
 
         if is_new && !is_rehearsal && !all.lineage.gone.contains(&site) {
@@ -176,14 +179,21 @@ impl Succession {
         Ok(())
     }
 
-    fn read_former(&self, site: &Site, store: &Store, around: &Surroundings) -> io::Result<Former> {
+    fn read_former(
+        &mut self,
+        site: &Site,
+        store: &Store,
+        around: &Surroundings,
+    ) -> io::Result<Former> {
         let mut witness = (around.open)(site)?;
-        let (stamps, lineage) = (witness.read()?, witness.read_lineage()?);
+        let notes = witness.read_marked()?;
+        let (stamps, lineage) = (stamps_of(&notes), witness.read_lineage()?);
         // A note of the last release has no lineage, so something else must say that it is the newest.
         let is_named = self.is_rehearsal || self.lineage.former.contains(site);
         let is_last = is_named && !stamps.is_empty() || around.has_last_stamp(store, site, &stamps);
         let lineage = lineage.or(is_last.then(Lineage::default));
         let lineage = lineage.ok_or_else(|| io::Error::other("no lineage is there"))?;
+        self.notes.extend(notes);
         Ok(Former { witness, stamps, lineage })
     }
 
@@ -210,7 +220,7 @@ impl Succession {
     pub fn complete(
         mut self,
         present: &mut Witness,
-        stamp: WitnessStamp,
+        stamp: Marked<WitnessStamp>,
     ) -> io::Result<BTreeSet<Site>> {
         let (site, has_former) = (present.site(), !self.former.is_empty());
         let has_had_note = !self.stamps.is_empty();
@@ -229,7 +239,7 @@ impl Succession {
             write_unless_shared(present, stamp)?;
             self.stored = present.read_lineage()?;
         } else {
-            present.write(&stamp)?;
+            present.write_marked(&stamp)?;
         }
         self.lineage.gone.append(&mut self.passed_over);
         self.lineage.gone.remove(&site);
@@ -279,19 +289,25 @@ impl Surroundings {
 
 /// The new `stamp` stops any process that still writes to this `former` witness, and exposes every
 /// disk from before the change.
-fn retire(former: &mut Witness, successor: &Site, stamp: WitnessStamp) -> io::Result<()> {
+fn retire(former: &mut Witness, successor: &Site, stamp: Marked<WitnessStamp>) -> io::Result<()> {
     write_unless_shared(former, stamp)?;
     let (site, successor) = (Some(former.site()), Some(successor.clone()));
     former.write_lineage(&Lineage { site, successor, has_had_note: true, ..Lineage::default() })
 }
 
 /// Two witnesses may be one place under two names, which has the `stamp` after the first write.
-fn write_unless_shared(witness: &mut Witness, stamp: WitnessStamp) -> io::Result<()> {
-    witness.write(&stamp).or_else(|error| match witness.read::<WitnessStamp>()? == [stamp] {
-        // The failure may have been that of the sync.
-        true => witness.write(&stamp),
-        false => Err(error),
+fn write_unless_shared(witness: &mut Witness, stamp: Marked<WitnessStamp>) -> io::Result<()> {
+    witness.write_marked(&stamp).or_else(|error| {
+        match witness.read_marked::<WitnessStamp>()? == [stamp] {
+            // The failure may have been that of the sync.
+            true => witness.write_marked(&stamp),
+            false => Err(error),
+        }
     })
+}
+
+fn stamps_of(notes: &[Marked<WitnessStamp>]) -> Vec<WitnessStamp> {
+    notes.iter().map(|it| it.stamp).collect()
 }
 
 /// Whether `stamps` are enough for a journal which knows that its witness has had this `counter`.

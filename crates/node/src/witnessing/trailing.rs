@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use tidelog_protocol::wire::WitnessStamp;
-use tidelog_store::{Store, Witness};
+use tidelog_store::{Marked, Store, Witness};
 use tokio::sync::watch;
 
 use super::trail::Trail;
@@ -33,7 +33,7 @@ impl Note {
     pub fn keep(
         mut self,
         found: impl FnOnce(Vec<WitnessStamp>),
-        newest: watch::Receiver<Option<WitnessStamp>>,
+        newest: watch::Receiver<Option<Marked<WitnessStamp>>>,
         board: Arc<StatusBoard>,
         stopped: Receiver<()>,
     ) {
@@ -66,19 +66,19 @@ impl Note {
         }
     }
 
-    fn write(&mut self, stamp: WitnessStamp) -> io::Result<()> {
+    fn write(&mut self, note: Marked<WitnessStamp>) -> io::Result<()> {
         match self {
             // The store raises its own alarms about a disk that fails.
-            Self::Trail(trail) => trail.write(stamp).or(Ok(())),
+            Self::Trail(trail) => trail.write(note.stamp).or(Ok(())),
             Self::Bucket(witness, store) => {
                 // Nothing is written to an archive before it names its owner.
                 store
                     .upgrade()
                     .map_or(Ok(()), |it| it.claim_archive())
                     .map_err(io::Error::other)?;
-                witness.write(&stamp).or_else(|_| {
+                witness.write_marked(&note).or_else(|_| {
                     witness.read::<WitnessStamp>()?;
-                    witness.write(&stamp)
+                    witness.write_marked(&note)
                 })
             }
         }

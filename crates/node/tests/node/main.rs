@@ -6,5 +6,6 @@ mod config;
 mod members;
 mod payers;
 mod port;
+mod resumed;
 mod slow_disk;
 mod succession;

@@ -176,7 +176,7 @@ impl History {
             self.last_counter += 1;
             let (counter, mut commit) = (self.last_counter, Commit::default());
             commit.put_record("counter", counter.to_string());
-            commit.witnessed = gate.witnessed();
+            (commit.stamp, commit.witnessed) = (Some(counter), gate.witnessed());
             store.commit(&commit).unwrap();
             self.disk.counters.insert(counter);
             self.backups.push(self.disk.snapshot());

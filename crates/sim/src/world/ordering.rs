@@ -207,6 +207,7 @@ impl World {
         for step in &pipeline.unsynced {
             step.writes.iter().for_each(|write| stage(&mut commit, write.clone()));
         }
+        commit.stamp = pipeline.unsynced.iter().rev().find_map(|it| Some(it.stamp?.counter));
         commit.witnessed = gate.as_ref().and_then(|(gate, _)| gate.witnessed());
         match store.commit(&commit) {
             Ok(()) => {

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, Digest, Slot, codec};
 
+use super::marks::Marks;
 use crate::{
     FileId, Owner, Result,
     chunks::Footprint,
@@ -101,6 +102,9 @@ pub(crate) struct State {
     /// This ends each group, where earlier releases pass over it.
     #[serde(skip)]
     pub witnessed: Option<Witnessed>,
+    /// These end the first group.
+    #[serde(skip)]
+    pub marks: Marks,
 }
 
 /// The first group of a journal is its whole state. The others are lists of these.
@@ -111,6 +115,8 @@ pub(crate) enum Change {
     NewestBlock(BlockNumber),
     LogLength(Slot),
     Bind,
+    /// The counter and the mark of the group's last stamp.
+    Stamp(u64, u64),
 }
 
 /// The content of a group, and the footprint of the chunk store that follows it in the same frame. Earlier
@@ -128,16 +134,16 @@ fn binding(scan: &Scan) -> Option<(Binding, FileId)> {
     Some((binding, file))
 }
 
-/// What ends a group that begins with a `T`. Earlier releases wrote nothing there.
-fn witnessed<T: DeserializeOwned>(copies: &[Frame]) -> Option<Witnessed> {
-    copies.iter().find_map(Frame::value).and_then(|(_, witnessed): (T, _)| witnessed)
+/// What follows a `T` in a group. Earlier releases wrote nothing there.
+fn after<T: DeserializeOwned, U: DeserializeOwned + Default>(copies: &[Frame]) -> U {
+    copies.iter().find_map(Frame::value).map(|(_, rest): (T, _)| rest).unwrap_or_default()
 }
 
 impl State {
     pub fn new(owner: Owner, loss: Option<Loss>) -> Self {
         let (was_opened, newest_block, log_length, records, own, chunks, binding) =
             Default::default();
-        let witnessed = None;
+        let (witnessed, marks) = Default::default();
         Self {
             owner,
             was_opened,
@@ -149,6 +155,7 @@ impl State {
             chunks,
             binding,
             witnessed,
+            marks,
         }
     }
 
@@ -177,7 +184,7 @@ impl State {
 
     /// Bytes that are equal for equal states.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode(&(self, &self.chunks, self.binding, &self.witnessed)).into()
+        codec::encode(&(self, &self.chunks, self.binding, &self.witnessed, &self.marks)).into()
     }
 
     /// The own batches that have no slot yet.
@@ -192,19 +199,20 @@ impl State {
         let (state, chunks) = group(first)?;
         let binding = binding(scan).map(|(binding, _)| binding).unwrap_or_default();
         let mut state = Self { chunks, binding, ..state };
-        state.witnessed = witnessed::<(Self, Footprint, Binding, FileId)>(first);
+        state.witnessed = after::<(Self, Footprint, Binding, FileId), _>(first);
+        state.marks = after::<(Self, Footprint, Binding, FileId, Option<Witnessed>), _>(first);
         for copies in groups {
+            let witnessed = after::<(Vec<Change>, Footprint), _>(copies);
             match group(copies) {
-                Some((changes, grown)) => state.apply(changes, grown),
+                Some((changes, grown)) => state.apply(changes, grown, witnessed),
                 None if scan.was_synced(&copies[0]) => return None,
                 None => break,
             }
-            state.witnessed = witnessed::<(Vec<Change>, Footprint)>(copies);
         }
         (!scan.is_cut_short()).then_some(state)
     }
 
-    pub fn apply(&mut self, changes: Vec<Change>, grown: Footprint) {
+    pub fn apply(&mut self, changes: Vec<Change>, grown: Footprint, witnessed: Option<Witnessed>) {
         self.chunks.extend(grown);
         for change in changes {
             match change {
@@ -218,8 +226,11 @@ impl State {
                 Change::NewestBlock(number) => self.newest_block = self.newest_block.max(number),
                 Change::LogLength(slots) => self.log_length = self.log_length.max(slots),
                 Change::Bind => self.binding = Binding::Bound,
+                Change::Stamp(counter, mark) => self.marks.insert(counter, mark),
             }
         }
+        witnessed.iter().for_each(|it| self.marks.forget_before(it.counter));
+        self.witnessed = witnessed;
     }
 }
 
@@ -236,7 +247,8 @@ impl Journal {
         // The draft keeps its identity when it takes the journal's name.
         files.truncate(&draft_for(PATH), 0)?;
         let file = files.identity(&draft_for(PATH))?;
-        let first_group = (state, &state.chunks, state.binding, file, &state.witnessed);
+        let first_group =
+            (state, &state.chunks, state.binding, file, &state.witnessed, &state.marks);
         let mut draft = Draft::new(PATH);
         draft.push(&first_group);
         draft.push(&first_group);

@@ -8,6 +8,7 @@
 
 mod copies;
 pub(crate) mod journal;
+mod marks;
 mod mend;
 pub(crate) mod sums;
 
@@ -219,6 +220,14 @@ impl Safety {
         self.state.read().witnessed.clone()
     }
 
+    pub fn mark_of(&self, counter: u64) -> Option<u64> {
+        self.state.read().marks.get(counter)
+    }
+
+    pub fn disowns(&self, counter: u64, mark: Option<u64>) -> bool {
+        self.state.read().marks.disown(counter, mark)
+    }
+
     /// The newest block that a commit has made durable.
     pub fn newest_block(&self) -> BlockNumber {
         self.state.read().newest_block
@@ -267,6 +276,9 @@ impl Safety {
         let mut changes: Vec<_> =
             own.chain(records).chain(newest.map(Change::NewestBlock)).collect();
         changes.extend(commit.binds.then_some(Change::Bind));
+        if let Some(counter) = commit.stamp {
+            changes.push(Change::Stamp(counter, self.state.read().marks.next(&changes)));
+        }
         // It is not worth a sync of its own.
         if !changes.is_empty() && log_length > self.state.read().log_length {
             changes.push(Change::LogLength(log_length));
@@ -312,8 +324,7 @@ impl Safety {
         let mut grown = self.chunks.footprint(newest.map_or(0, |(segment, _)| segment));
         grown.retain(|segment, size| newest != Some((segment, size)));
         writing.journal.append(&changes, &grown, &witnessed)?;
-        self.state.write().witnessed = witnessed;
-        self.state.write().apply(changes, grown);
+        self.state.write().apply(changes, grown, witnessed);
         if writing.journal.is_overgrown() {
             let first = self.chunks.segments().start;
             self.state.write().chunks.retain(|segment, _| u64::from(segment) >= first);

@@ -239,7 +239,6 @@ fn a_resumed_process_does_not_take_the_stamp_of_its_original_for_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_resumed_process_is_exposed_though_it_is_restarted_before_its_witness_answers() {
     let [drops_puts, has_dropped] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
     let (objects, is_due, is_done) = (Objects::default(), drops_puts.clone(), has_dropped.clone());
@@ -259,8 +258,7 @@ fn a_resumed_process_is_exposed_though_it_is_restarted_before_its_witness_answer
     cluster.kill(3);
     drops_puts.store(false, SeqCst);
     cluster.start(3);
-    cluster.until_voting(3);
-    assert!(cluster.status(3)["disk_was_old"] == true, "known issue");
+    until_exposed(&cluster, 3);
 }
 
 #[test]
