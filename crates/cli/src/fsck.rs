@@ -1,5 +1,6 @@
 //! `tidelog fsck`: verifies a stopped validator's or mirror's data and archive, and changes neither
-//! unless it is told to rebuild what is derived. A check that fails leaves a note for the next start.
+//! unless it is told to rebuild what is derived. A check that fails, or does not end, leaves a
+//! note for the next start.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -53,13 +54,16 @@ pub fn run(args: Args) -> Result<()> {
         bar.finish_and_clear();
         return report_on_shard(&inspection?, &config, &args);
     }
+    let is_note_new = tell_the_next_start(config.data())?;
     let inspection = match args.rebuild {
         true => rebuild(disk.clone(), archive, opening),
         false => fsck(disk.clone(), archive, opening, show),
     };
     bar.finish_and_clear();
-    if let Err(Error::Archive { .. }) = inspection {
-        tell_the_next_start(config.data());
+    let has_not_begun =
+        |it: &Error| !matches!(it, Error::Archive { .. } | Error::Disk { .. } | Error::Damaged(_));
+    if is_note_new && inspection.as_ref().is_err_and(has_not_begun) {
+        withdraw_fsck_note(disk.clone()).ok();
     }
     let mut inspection = inspection?;
     let mut cluster = config.cluster().clone();
@@ -82,8 +86,6 @@ pub fn run(args: Args) -> Result<()> {
     if inspection.is_clean() {
         // A note that stays costs only a search.
         withdraw_fsck_note(disk).ok();
-    } else {
-        tell_the_next_start(config.data());
     }
 
     if args.json {
@@ -151,9 +153,11 @@ fn report_on_shard(inspection: &ShardInspection, config: &Config, args: &Args) -
     Ok(())
 }
 
-/// Leaves the note that makes the next start search everything, or says that it could not.
-fn tell_the_next_start(data: &Path) {
+/// Leaves the note that makes the next start search everything, and says whether that is new. Only
+/// a file system that nobody can write to is checked without one.
+fn tell_the_next_start(data: &Path) -> Result<bool> {
     let path = data.join(FSCK_NOTE);
+    let is_new = !path.exists();
     let leave = || -> io::Result<()> {
         // Root may run a plain check in the folder of another user, so it opens no existing name,
         // which could be a link. The validator must be able to read the note.
@@ -169,13 +173,18 @@ fn tell_the_next_start(data: &Path) {
         }
         durable::create_folders(data)
     };
-    if let Err(error) = leave().with_context(|| format!("cannot write {}", path.display())) {
-        let warning = format!(
-            "warning: {error:#}, so its next start will not know of what this run has found\n\
-             remedy: run this again as the validator's user, once that can write to the data folder"
-        );
-        writeln!(io::stderr(), "{warning}").ok();
-    }
+    let Err(error) = leave() else { return Ok(is_new) };
+    let problem = format!(
+        "cannot write {}: {error}, so the next start would not know what this check finds",
+        path.display()
+    );
+    ensure!(
+        error.kind() == io::ErrorKind::ReadOnlyFilesystem,
+        "{problem}\nremedy: run this as the validator's user, once that can write to the data folder"
+    );
+    let remedy = "remedy: if it fails, run it again once the disk takes writes";
+    writeln!(io::stderr(), "warning: {problem}\n{remedy}").ok();
+    Ok(false)
 }
 
 /// The first block after `node` has left, or else zero. Its records ask for all shares up to that block, as at any change

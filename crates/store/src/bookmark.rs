@@ -1,17 +1,21 @@
 //! Where the [scrub](crate::scrub) and the [survey](crate::survey) go on after a start.
 //!
 //! The bookmark says how far each has come, and what must be read before the validator is sound.
-//! An old one only repeats work. One that is damaged may have named anything, so everything is
-//! then read. There is no file while there is nothing to say, as in a small store whose reads work.
+//! An old position only repeats work. A bookmark that is damaged, or [owes less than it
+//! did](crate::findings), may have named anything, so everything is then read.
+//! There is no file while there is nothing to say, as in a small store whose reads work.
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use tidelog_core::codec;
 
 use crate::{
     Result,
     disk::{Files, draft_for},
+    findings::{Findings, FindingsFile},
     format::{Runs, note},
+    losses::Losses,
 };
 
 /// It has a folder to itself, since the files of one folder share a draft.
@@ -73,65 +77,105 @@ impl Bookmark {
         [&self.blocks, &self.log, &self.thinned, &self.spilled, &self.old_blocks]
     }
 
+    fn owed_sum(&self) -> u32 {
+        let owed = self.places().map(|it| &it.owed);
+        let owes = owed.iter().any(|it| !it.is_empty());
+        if owes { crc32fast::hash(&codec::encode(&owed)).max(1) } else { 0 }
+    }
+
+    /// Whether a start from `older` would be sound too early.
+    fn owes_more_than(&self, older: &Self) -> bool {
+        let mut pairs = self.places().into_iter().zip(older.places());
+        pairs.any(|(new, old)| new.owed.iter().any(|run| old.owed.gaps(run).next().is_some()))
+    }
+
     /// Whether a start from `older` would be sound too early, or wait for what is now done.
     fn cannot_wait_beside(&self, older: &Self) -> bool {
-        let differs = |(new, old): (&Place, &Place)| {
-            let owes_more = new.owed.iter().any(|run| old.owed.gaps(run).next().is_some());
-            owes_more || new.owed.is_empty() && !old.owed.is_empty()
-        };
+        let mut pairs = self.places().into_iter().zip(older.places());
+        let is_paid = pairs.any(|(new, old)| new.owed.is_empty() && !old.owed.is_empty());
         let listed = |it: &Self| it.round.clone().map(|round| (round.location, round.has_ended));
-        self.places().into_iter().zip(older.places()).any(differs) || listed(self) != listed(older)
+        self.owes_more_than(older) || is_paid || listed(self) != listed(older)
     }
 }
 
-/// The file of the bookmark.
+/// The file of the bookmark, and the one that names its [findings](crate::findings).
 pub(crate) struct BookmarkFile {
     files: Files,
-    /// What it says, unless that is in doubt.
-    saved: Option<Bookmark>,
+    /// What it is to say.
+    pub wanted: Bookmark,
+    /// What was last read or written, and whether the file is known to say that.
+    saved: Bookmark,
+    is_sure: bool,
     steps_since_write: u32,
+    findings: FindingsFile,
+    /// How many losses the list is known to have on the disk.
+    saved_losses: u64,
 }
 
 impl BookmarkFile {
-    pub fn open(files: &Files) -> Result<(Self, Bookmark)> {
-        let saved = match files.read_whole(PATH)? {
+    /// Nothing may have been added to `losses` since they were read.
+    pub fn open(files: &Files, losses: &Losses) -> Result<Self> {
+        let read = match files.read_whole(PATH)? {
             None => Some(Bookmark::default()),
             Some(file) => note::decode(PATH, &file)?.0,
         };
-        let bookmark = saved.clone().unwrap_or_else(|| {
+        let (is_sure, saved) = (read.is_some(), read.unwrap_or_default());
+        let mut wanted = saved.clone();
+        if !is_sure {
             tracing::warn!(path = PATH, "it is damaged, so the first pass reads everything");
-            let mut bookmark = Bookmark::default();
-            bookmark.doubt_disk();
-            bookmark.doubt_archive();
-            bookmark
-        });
-        Ok((Self { files: files.clone(), saved, steps_since_write: 0 }, bookmark))
+            wanted.doubt_disk();
+            wanted.doubt_archive();
+        }
+        let saved_losses = losses.look(|lost| lost.count);
+        let read = Findings { losses: saved_losses, owed: saved.owed_sum() };
+        let (files, findings) = (files.clone(), FindingsFile::open(files, read, losses)?);
+        Ok(Self { files, wanted, saved, is_sure, steps_since_write: 0, findings, saved_losses })
     }
 
     /// Has the next step write the file anew, unless a start would get what was saved.
     pub fn check(&mut self) {
         let is_there = |it: &Bookmark| note::holds(&self.files, PATH, it).unwrap_or(false);
-        self.saved.take_if(|saved| !saved.is_blank() && !is_there(saved));
+        self.is_sure = self.is_sure && (self.saved.is_blank() || is_there(&self.saved));
     }
 
-    /// Counts a step, and writes `bookmark` if that is due. The next step repeats a write that fails.
-    pub fn keep(&mut self, bookmark: Bookmark) -> Result<()> {
+    /// Counts a step of the scrub, which has come to `bookmark`.
+    pub fn step(&mut self, bookmark: Bookmark) {
         self.steps_since_write = self.steps_since_write.saturating_add(1);
-        let is_due = self.saved.as_ref().is_none_or(|saved| {
-            bookmark.cannot_wait_beside(saved)
-                || bookmark != *saved
-                    && (self.steps_since_write >= STEPS_BETWEEN_WRITES || bookmark.is_blank())
-        });
+        self.wanted = bookmark;
+    }
+
+    /// Writes what is wanted if that is due, and names the findings. The next call repeats a write
+    /// that fails.
+    pub fn keep(&mut self, losses: &Losses) -> Result<()> {
+        let (count, mut outcome) = (losses.look(|lost| lost.count), Ok(()));
+        // The bookmark goes past a loss only once the list of losses has it.
+        if losses.are_durable() {
+            self.saved_losses = count;
+            outcome = self.write_if_due();
+        }
+        let is_durable = count == self.saved_losses && !self.wanted.owes_more_than(&self.saved);
+        let findings = Findings { losses: count, owed: self.saved.owed_sum() };
+        outcome.and(self.findings.keep(is_durable.then_some(findings)))
+    }
+
+    fn write_if_due(&mut self) -> Result<()> {
+        let Self { files, wanted, saved, .. } = self;
+        let is_due = !self.is_sure
+            || wanted.cannot_wait_beside(saved)
+            || wanted != saved
+                && (self.steps_since_write >= STEPS_BETWEEN_WRITES || wanted.is_blank());
         if !is_due {
             return Ok(());
         }
         self.steps_since_write = 0;
-        let outcome = match bookmark.is_blank() {
-            true => self.files.remove(PATH),
-            false => note::write(&self.files, PATH, &bookmark),
+        let outcome = match wanted.is_blank() {
+            true => files.remove(PATH),
+            false => note::write(files, PATH, wanted),
         };
-        self.saved = outcome.is_ok().then_some(bookmark);
+        self.is_sure = outcome.is_ok();
         // Half a draft must not keep the last room of a full disk.
-        outcome.inspect_err(|_| _ = self.files.remove(&draft_for(PATH)))
+        outcome.inspect_err(|_| _ = files.remove(&draft_for(PATH)))?;
+        saved.clone_from(wanted);
+        Ok(())
     }
 }

@@ -123,6 +123,8 @@ pub(crate) fn inspect(
     mut progress: impl FnMut(Slot, Slot),
 ) -> Result<(Inspection, Lost)> {
     let scratch = Arc::new(ScratchDisk::over(disk.clone()));
+    // The note is this very check's, and says nothing about the folder.
+    crate::withdraw_fsck_note(scratch.clone())?;
     let (store, found) = Store::open(scratch, archive.clone(), opening)?;
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {

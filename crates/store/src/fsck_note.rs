@@ -1,7 +1,8 @@
 //! How a start hears of what [`fsck`](crate::fsck()) has found (rule S5).
 //!
-//! A start reads only the newest part of each store. So a check that fails leaves a note, and the
-//! next start searches everything. The note is an empty file, which a full disk can still take.
+//! A start reads only the newest part of each store. So a check leaves a note before it begins, and
+//! takes it back only if it passes. A start that finds it searches everything.
+//! The note is an empty file, which a full disk can still take.
 
 use std::sync::Arc;
 
@@ -14,7 +15,7 @@ use crate::{
 /// The name of the note in the data folder. The `tidelog` program makes the file.
 pub const FSCK_NOTE: &str = "fsck-has-failed";
 
-/// Takes back the note of an earlier check, since a later one has found everything sound.
+/// Takes back the note of a check, since that has found nothing wrong.
 pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
     let files = Files::new(disk);
     if is_there(&files)? { files.remove(FSCK_NOTE) } else { Ok(()) }
@@ -23,7 +24,9 @@ pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
 /// Turns the note into a search, which the list of losses remembers from then on.
 pub(crate) fn take_over(files: &Files, losses: &Losses) -> Result<()> {
     if is_there(files)? {
-        tracing::warn!("`tidelog fsck` has failed on this folder, so all stores are searched");
+        tracing::warn!(
+            "`tidelog fsck` has failed or was interrupted on this folder, so all stores are searched"
+        );
         losses.add(Loss::ANY_PACK);
         losses.save()?;
         files.remove(FSCK_NOTE)?;

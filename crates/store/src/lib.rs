@@ -34,6 +34,7 @@ mod commit;
 mod disk;
 mod error;
 mod evidence;
+mod findings;
 mod foreign;
 mod format;
 mod fsck;

@@ -94,6 +94,9 @@ pub(crate) struct Lost {
     pub released: Slot,
     #[serde(deserialize_with = "default_if_absent")]
     pub archived_rows: ArchivedRows,
+    /// No loss: how many there have ever been. It shows an [old copy](crate::findings) of this list.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub count: u64,
 }
 
 /// No loss: which rows of the [indexes](crate::index) may have moved to the archive.
@@ -183,6 +186,7 @@ impl Losses {
             Loss::Unknown | Loss::Packs(_) => true,
         };
         *news += u64::from(is_new);
+        lost.count += u64::from(is_new);
         let begins_search = is_new && !std::mem::replace(&mut lost.unknown, true);
         if begins_search {
             lost.suspects = Some(Runs::default());

@@ -54,6 +54,7 @@ impl Store {
         let has_more = match kind {
             Maintenance::StartFiles => {
                 self.watch.step(|| self.mend_start_files());
+                self.keep_findings(&mut self.bookmark_file.lock()).ok();
                 self.find_log_start()?;
                 if self.log.doubtful_end() > Slot(0)
                     && let Some(end) = self.ordered_end()?
@@ -110,10 +111,7 @@ impl Store {
                     [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
                 self.packs.access.probe(crowded.contains(&true));
                 let surveyed = self.survey.step(self.holdings());
-                // The bookmark goes past a loss only once the list of losses has it.
-                if self.losses.are_durable() {
-                    self.keep_bookmark().ok();
-                }
+                self.keep_bookmark().ok();
                 let moved = unless_archive(self.log.thin(&self.reserve))?
                     | unless_archive(self.log.copy_ahead())?
                     | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;

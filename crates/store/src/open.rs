@@ -40,13 +40,14 @@ impl Store {
         settings.owner().renew(&files)?;
         mend_marks(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
+        let bookmark_file = BookmarkFile::open(&files, &losses)?;
+        let mut bookmark = bookmark_file.wanted.clone();
         losses.learn_sizes(&sizes);
         let (packs, blocks) = packs_and_blocks(archive, &files, &settings, &losses)?;
         upgrade(&files, &losses, &packs.catalogue)?;
         packs.catalogue.save()?;
         let evidence = Evidence::open(&files, losses.sizes(&settings).largest().n)?;
         let chunks = Arc::new(Chunks::new(&files, &settings, losses.clone()));
-        let (bookmark_file, mut bookmark) = BookmarkFile::open(&files)?;
         let mut store = Self {
             safety: Safety::new(&files, settings, losses.clone(), chunks.clone()),
             chunks,

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crate::{
     Archive, Disk, Error, Inspection, Opening, Result, WholeLog,
     archive::access::failure,
+    bookmark::BookmarkFile,
     chunks::Chunks,
     disk::Files,
     foreign::packs_and_blocks,
@@ -30,6 +31,8 @@ pub fn rebuild(
     mend_marks(&files)?;
     mend_closed_files(&files)?;
     let losses = Arc::new(Losses::open(&files)?);
+    // This judges the list before anything is added to it.
+    BookmarkFile::open(&files, &losses)?;
     losses.learn_sizes(&opening.sizes);
     let (packs, blocks) = packs_and_blocks(archive.clone(), &files, &settings, &losses)?;
     safety::open_own(&files, &settings, Segment::reopen)?;

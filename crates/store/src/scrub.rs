@@ -136,34 +136,16 @@ impl Scrub {
         }
     }
 
-    /// Where a start should go on. A read that stands failed is owed, whoever has made it, so
-    /// that no restart brings the cue.
-    pub fn bookmark(&self, held: Holdings) -> Bookmark {
-        let mut bookmark = Bookmark {
+    /// Where a start should go on.
+    pub fn bookmark(&self) -> Bookmark {
+        Bookmark {
             blocks: self.blocks.place(),
             log: self.log.place(),
             thinned: self.thinned.place(),
             spilled: self.spilled.place(),
             old_blocks: self.old_blocks.place(),
             round: None,
-        };
-        let failed_reads = &held.files.failed_reads;
-        if [blocks::FOLDER, log::FOLDER].iter().any(|it| failed_reads.doubts_file_in(it)) {
-            bookmark.doubt_disk();
         }
-        if failed_reads.doubts_file_in(folder_of(catalogue::ROOT)) {
-            bookmark.spilled.owed.insert(EVERYTHING);
-        }
-        for (section, slots) in held.packs.access.failed_slots() {
-            match section {
-                Section::Log => bookmark.thinned.owed.insert(slots),
-                Section::Spilled => bookmark.spilled.owed.insert(slots),
-                Section::Blocks => bookmark.old_blocks.owed.insert(slots),
-                // All that these hold can be made again.
-                _ => false,
-            };
-        }
-        bookmark
     }
 
     /// Whether a first pass has something left to read. A search takes the place of them all.
@@ -281,6 +263,26 @@ impl Scrub {
         for pass in [blocks, log, chunks, thinned, spilled, old_blocks] {
             pass.rest = pass.rest.saturating_sub(1);
         }
+    }
+}
+
+/// A read that stands failed is owed, whoever has made it, so that no restart makes the validator sound.
+pub(crate) fn owe_failed_reads(bookmark: &mut Bookmark, held: Holdings) {
+    let failed_reads = &held.files.failed_reads;
+    if [blocks::FOLDER, log::FOLDER].iter().any(|it| failed_reads.doubts_file_in(it)) {
+        bookmark.doubt_disk();
+    }
+    if failed_reads.doubts_file_in(folder_of(catalogue::ROOT)) {
+        bookmark.spilled.owed.insert(EVERYTHING);
+    }
+    for (section, slots) in held.packs.access.failed_slots() {
+        match section {
+            Section::Log => bookmark.thinned.owed.insert(slots),
+            Section::Spilled => bookmark.spilled.owed.insert(slots),
+            Section::Blocks => bookmark.old_blocks.owed.insert(slots),
+            // All that these hold can be made again.
+            _ => false,
+        };
     }
 }
 

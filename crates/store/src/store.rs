@@ -24,7 +24,7 @@ use crate::{
     losses::{Losses, Lost},
     reserve::Reserve,
     safety::{Safety, sums},
-    scrub::Scrub,
+    scrub::{Scrub, owe_failed_reads},
     share::ShareFrame,
     survey::{self, Survey},
     wanted::Restoring,
@@ -88,9 +88,16 @@ impl Store {
     /// Writes down what the scrub has yet to read, if that is due. Maintenance does so at each step.
     /// Whoever binds a copy without maintenance must call it, since no later start knows of the copy.
     pub fn keep_bookmark(&self) -> Result<()> {
-        let held = self.holdings();
-        let of_scrub = self.scrub.lock().bookmark(held);
-        self.bookmark_file.lock().keep(Bookmark { round: self.survey.round(held), ..of_scrub })
+        let (of_scrub, round) = (self.scrub.lock().bookmark(), self.survey.round(self.holdings()));
+        let mut file = self.bookmark_file.lock();
+        file.step(Bookmark { round, ..of_scrub });
+        self.keep_findings(&mut file)
+    }
+
+    /// Writes down the losses and the failed reads that are new. It does not wait for the scrub.
+    pub(crate) fn keep_findings(&self, file: &mut BookmarkFile) -> Result<()> {
+        owe_failed_reads(&mut file.wanted, self.holdings());
+        file.keep(&self.losses)
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

@@ -324,7 +324,8 @@ impl Disk for MemoryDisk {
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
-        let (mut state, prefix) = (self.0.lock(), format!("{folder}/"));
+        let prefix = if folder.is_empty() { String::new() } else { format!("{folder}/") };
+        let mut state = self.0.lock();
         state.try_read(folder, 0..0)?;
         let below = state.names.range(prefix.clone()..);
         let below = below.map_while(|(path, _)| path.strip_prefix(&prefix)?.split('/').next());

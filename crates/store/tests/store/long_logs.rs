@@ -214,6 +214,76 @@ fn a_restart_does_not_forget_an_old_file_that_a_reader_has_failed_to_read() {
     }
 }
 
+/// What can become of the file at a path while a finding is due to be written there, or later.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fate {
+    NoRoom,
+    Deleted,
+    PutBack,
+}
+
+/// Has a validator `find` something that belongs in the file at `path`, and cuts the power.
+fn find_and_forget(machine: &Machine, path: &str, fate: Fate, find: impl FnOnce(&Store)) {
+    let store = machine.open();
+    steps_until(&store, gives_cue);
+    let before = machine.disk.read(path, 0, usize::MAX).unwrap_or_default();
+    machine.disk.set_full(fate == Fate::NoRoom);
+    find(&store);
+    // The thread that scrubs may be waiting for the archive.
+    store.maintain(Maintenance::StartFiles).ok();
+    assert!(!gives_cue(&store));
+    drop(store);
+    machine.disk.power_cut();
+    machine.disk.set_full(false);
+    if fate != Fate::NoRoom {
+        machine.disk.remove(path).unwrap();
+    }
+    if fate == Fate::PutBack && !before.is_empty() {
+        machine.disk.write(path, 0, &before).unwrap();
+        machine.disk.sync(path).unwrap();
+    }
+    machine.disk.sync_folder(path.split_once('/').unwrap().0).unwrap();
+}
+
+#[test]
+fn a_failed_read_is_remembered_though_the_bookmark_has_no_room_or_is_deleted_or_put_back() {
+    for fate in [Fate::NoRoom, Fate::Deleted, Fate::PutBack] {
+        for (machine, folder) in [(long_archive(), "archive/log/"), (long_disk(), "log/0")] {
+            let [usual, ..] = cost_of_the_cue(&machine.snapshot());
+            let prefix = machine.files_in(folder).remove(0);
+            let fault = ReadFault::Passing { prefix, good: 0, bad: u64::MAX };
+            find_and_forget(&machine, BOOKMARK, fate, |store| {
+                machine.disk.fail_reads(Some(fault.clone()));
+                store.log().read(Slot(0)).ok();
+            });
+            for _ in 0..2 {
+                machine.disk.power_cut();
+                machine.disk.fail_reads(Some(fault.clone()));
+                let store = machine.open();
+                steps_until(&store, |it| it.health().has_failed_reads || gives_cue(it));
+                assert!(!gives_cue(&store), "{fate:?} in {folder}");
+            }
+            machine.disk.fail_reads(None);
+            steps_until(&machine.open(), gives_cue);
+            let [steps, ..] = cost_of_the_cue(&machine);
+            assert!(steps <= 2 * usual, "{steps} steps, where {usual} are usual");
+        }
+    }
+}
+
+#[test]
+fn a_loss_is_remembered_though_the_list_of_losses_has_no_room_or_is_deleted_or_put_back() {
+    for fate in [Fate::NoRoom, Fate::Deleted, Fate::PutBack] {
+        let machine = long_archive();
+        damage(&machine, &oldest_pack(&machine));
+        find_and_forget(&machine, "losses/list", fate, |store| {
+            let shows_loss = |slot| store.log().read(Slot(slot)).is_ok() && has_found_loss(store);
+            assert!((0..FOLDER_SLOTS).any(shows_loss));
+        });
+        assert!(finds_loss_before_the_cue(&machine), "{fate:?}");
+    }
+}
+
 #[test]
 fn a_restart_during_an_outage_of_the_archive_does_not_have_all_of_it_read() {
     let machine = long_archive();

@@ -4,10 +4,14 @@ use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
 use std::process::Command;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use super::{assert_all_read, says, until_the_cue, with_a_log};
 use crate::harness::{Cluster, until};
 use crate::manual::Page;
+use crate::old_disks::give_bucket;
+use crate::s3_server::{Objects, serve};
 use crate::storage::{caught_up_log, config, cramped, load};
 
 const REPLACING: Page = Page("runbooks/replacing-a-disk.md");
@@ -136,6 +140,28 @@ fn after_a_plain_fsck_alone_there_is_no_cue_until_the_damage_is_repaired() {
     std::fs::write(&note, "").unwrap();
     cluster.ok(&fsck);
     assert!(!note.exists());
+}
+
+#[test]
+fn after_an_interrupted_fsck_the_next_start_searches_everything() {
+    let mut cluster = Cluster::created(4);
+    let (objects, [hangs, has_hung]) =
+        (Objects::default(), [(); 2].map(|()| Arc::new(AtomicBool::new(false))));
+    let (is_due, is_done) = (hangs.clone(), has_hung.clone());
+    let endpoint = serve(move |request| {
+        is_done.fetch_or(is_due.load(SeqCst), SeqCst);
+        until("the check is gone", || !is_due.load(SeqCst));
+        objects.serve(request)
+    });
+    give_bucket(&cluster, &endpoint);
+    hangs.store(true, SeqCst);
+    let mut check = cluster.command(&["fsck", "--config", &config(3)]).spawn().unwrap();
+    until("it reads the archive", || has_hung.load(SeqCst));
+    check.kill().and_then(|()| check.wait()).unwrap();
+    hangs.store(false, SeqCst);
+
+    cluster.start(3);
+    until("it says so", || cluster.logged(3).contains("so all stores are searched"));
 }
 
 #[test]

@@ -1,0 +1,52 @@
+# A restart forgot damage that was already found
+
+## How it showed
+
+[A start reads only the newest data](../../decisions/storage/a-start-that-does-not-reread.md), so it
+relies on the bookmark for reads that had failed, and on a note for what `fsck` had found.
+[A review](../../reviews/review-of-the-bounded-start.md) listed how those get lost: a full disk, a
+bookmark that is deleted or put back, and an `fsck` that is interrupted. `status` then showed nothing
+to restore, and so allowed another validator's disk to be replaced. The list of losses had the same
+holes: it can lack room, and an old copy of it passed for the newest.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Read everything after each stop that was not clean. | It is exact, but costs 28 hours for each TB on the disk and 6 days for each TB of the archive, after every crash. |
+| Take a missing bookmark for a damaged one. | It misses an old copy, and every small store would need the file. |
+| Keep the findings in the journal. | A full disk takes no write there either, and votes would wait for the scrub's syncs. |
+| **Name the findings in an empty file.** | Chosen. It needs no room, and exists only once something was found. |
+
+## The rule
+
+The file's name has the number of losses that the list has ever had, and a checksum of what the
+bookmark owes. While either cannot be written, it is `findings-unsaved`. A start that reads anything
+else than the name says searches all stores. An old list also counts as a lost one, since a damaged
+file is deleted once its loss is listed. The thread that never waits for the archive now writes
+failed reads down too, so a bucket that hangs does not put that off.
+
+`fsck` leaves its note before it begins, and takes it back only if it passes. So an interrupted check
+costs a search, also on a sound disk. It refuses to run if it cannot write the note, unless the file
+system is read-only.
+
+## What no bounded start can remember
+
+**Claim.** A validator whose start does not read all its data cannot always know of damage that it
+had met, if its disk took no write between that moment and the stop.
+
+**Proof.** In one history the disk stops taking writes at time t, a read then meets old damage, and
+the process is killed. In another the disk is sound, and the process is killed at t. The two disks
+differ only in the damaged bytes. The witness and the peers may be out of reach from t on, so they
+differ in nothing. In the second history the start must end without reading everything, so there is
+some place that it does not read. With the damage in that place it does the same in the first. ∎
+
+The same holds for a crash in the instant between a finding and its record, and for somebody who
+takes the empty file away together with the record. Such damage is then damage that nobody has read,
+for which the guarantees count the validator among the f until the scrub comes to it.
+
+## Tests
+
+`a_failed_read_is_remembered_though_the_bookmark_has_no_room_or_is_deleted_or_put_back` and
+`a_loss_is_remembered_though_the_list_of_losses_has_no_room_or_is_deleted_or_put_back` in the store,
+and `after_an_interrupted_fsck_the_next_start_searches_everything` with real processes.
