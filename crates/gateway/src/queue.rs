@@ -24,6 +24,10 @@ const LEAST_KEYS: u64 = 256;
 /// An application with less than this part of `--pending-mb` may go beyond that limit, and all such
 /// applications together by as much.
 const RESERVED_PART: u64 = 16;
+/// The last group that is taken within `--pending-mb` can go beyond it by about this much, which is
+/// the largest request of a stream, and so fill the reserve. Applications that hold under half of
+/// the reserve may therefore go beyond it by as much.
+const OVERSHOOT_BYTES: u64 = 4 << 20;
 
 /// One credential of the port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -116,11 +120,14 @@ impl Queue {
         }
     }
 
-    pub fn room(&self, application: Application, load: &Load) -> Room {
+    /// For a group of the `application`'s requests, which takes at most so many `bytes`.
+    pub fn room(&self, application: Application, bytes: u64, load: &Load) -> Room {
         let (own_keys, own_bytes) = self.usage(application, load);
         let reserve = load.pending_limit / RESERVED_PART;
         let most_bytes = load.pending_limit + if own_bytes < reserve { reserve } else { 0 };
-        if load.pending_bytes > most_bytes {
+        let fits_reserve = own_bytes + bytes <= reserve / 2
+            && load.pending_bytes + bytes <= load.pending_limit + OVERSHOOT_BYTES + reserve;
+        if load.pending_bytes > most_bytes && !fits_reserve {
             return Room::Later;
         }
         let first = self.progress.front().map_or(load.unsigned.start, |(_, number)| *number);
@@ -207,7 +214,8 @@ mod tests {
                 self.now += STEP;
                 for (application, per_s) in offers {
                     let load = self.load();
-                    let count = match self.queue.room(application, &load) {
+                    let bytes = (per_s / steps) as u64 * KEY_BYTES;
+                    let count = match self.queue.room(application, bytes, &load) {
                         Room::ForAll => per_s / steps,
                         Room::For(keys) => keys.min(per_s / steps),
                         Room::Later => 0,
@@ -268,10 +276,26 @@ mod tests {
         let mut model = Model { pending_limit: 16_000_000, ..Model::new(None) };
         let [flood, modest] = [(); 2].map(|()| Application::unique());
         model.run(10, [(flood, 20_000)], 0);
-        let rooms = |it: &Model| [flood, modest].map(|own| it.queue.room(own, &it.load()));
+        let rooms =
+            |it: &Model| [flood, modest].map(|own| it.queue.room(own, KEY_BYTES, &it.load()));
         assert_eq!(rooms(&model), [Room::Later, Room::ForAll]);
         model.run(10, [(modest, 1000)], 0);
         assert_eq!(rooms(&model), [Room::Later; 2]);
         assert!(model.load().pending_bytes < 17_100_000);
+    }
+
+    #[test]
+    fn one_large_group_does_not_use_up_the_reserve_of_the_others() {
+        let mut model = Model { pending_limit: 4_000_000, ..Model::new(None) };
+        let flood = Application::unique();
+        model.run(10, [(flood, 150_000)], 0);
+        let filled = model.load().pending_bytes;
+        assert!(filled > 4_250_000, "its last group is larger than the reserve");
+        let room = model.queue.room(Application::unique(), KEY_BYTES, &model.load());
+        assert_eq!(room, Room::ForAll);
+        for _ in 0..100 {
+            model.run(1, [(Application::unique(), 1000)], 0);
+        }
+        assert!(model.load().pending_bytes <= 4_250_000 + OVERSHOOT_BYTES);
     }
 }

@@ -306,7 +306,7 @@ impl Session {
         }
         let (state, spare) = (self.state(), self.folder.spare_bytes());
         let load = self.load();
-        let (most, wait) = match self.queue.room(application, &load) {
+        let (most, wait) = match self.queue.room(application, needed, &load) {
             _ if spare < needed && self.folder.is_settling() => (0, Some(Refusal::Busy)),
             Room::ForAll => (usize::MAX, None),
             // A refusal would end a list, so that waits instead.
