@@ -211,6 +211,31 @@ fn a_copied_bucket_proves_sealed_payments_of_two_epochs_with_every_validator_off
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn an_offline_statement_across_the_first_handover_verifies_with_a_file_that_lists_no_mirror() {
+    let mut archived = Archived::new(1, 0);
+    let founders_file = fs::read(archived.cluster.path(".tidelog/cluster.toml")).unwrap();
+    fs::write(archived.cluster.path("bare.toml"), founders_file).unwrap();
+    archived.cluster.ok(&["found", "set-mirrors", "bare.toml", "--agree=0", "--remove=mirror-4"]);
+    archived.pay(2);
+    archived.until_the_mirror_has(&["proofs"]);
+    rotate(&archived.cluster, 0);
+    archived.pay(2);
+    archived.until_the_mirror_has(&["proofs"]);
+    archived.switch_off();
+
+    let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
+    let period = period.each_ref().map(String::as_str);
+    let statement = offline.ok(&[&["statement", PAYEES_KEYS], &period[..]].concat());
+    archived.cluster.piped(&["verify", "-"], statement.as_bytes());
+    let verdict =
+        archived.cluster.run(&["verify", "--cluster=bare.toml", "-"], statement.as_bytes());
+    let said = String::from_utf8_lossy(&verdict.stderr);
+    assert!(!said.contains("how many mirrors must agree"), "known issue: {said}");
+    assert!(verdict.status.success(), "{said}");
+}
+
+#[test]
 fn a_mirror_with_shards_proves_its_log_with_their_buckets_and_never_skips_one_that_is_missing() {
     let mut archived = Archived::new(1, 2);
     archived.pay(10);
