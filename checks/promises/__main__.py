@@ -6,18 +6,20 @@ It exits with 1 if a row is broken, and with 2 if none is but the check could no
 import argparse
 import os
 import random
+import signal
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from promises import REPOSITORY, lab, power, scenarios
+from promises.durations import seconds_of
 from promises.verdict import Verdict, report
 
 # Each part has `run(name, options)` and `QUEUES` of names. The cases of one queue run in turn.
 PARTS = {"scenarios": scenarios, "power": power, "lab": lab}
-# A case takes one to three cores.
-JOBS = max(1, os.cpu_count() // 4)
+# A case takes about one core, and up to two.
+JOBS = max(1, os.cpu_count() // 3)
 
 
 def names_in(part) -> list[str]:
@@ -57,6 +59,8 @@ def parse_options():
 
 def main() -> int:
     options = parse_options()
+    # The cases end with this process, so an interrupt need not wait for them.
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
     options.out.mkdir(parents=True)
     print(f"Seed {options.seed}. The records and logs are in {options.out}", flush=True)
     verdicts: dict[str, Verdict] = {}
@@ -69,8 +73,10 @@ def main() -> int:
 
     # The lab measures speed, so nothing runs beside it.
     for parts in [scenarios, power], [lab]:
+        queues = [(part, it) for part in parts for it in part.QUEUES]
+        queues.sort(key=lambda it: seconds_of(it[1]), reverse=True)
         with ThreadPoolExecutor(options.jobs) as pool:
-            runs = [pool.submit(run_queue, part, it) for part in parts for it in part.QUEUES]
+            runs = [pool.submit(run_queue, *it) for it in queues]
         for it in runs:
             it.result()
 

@@ -1,11 +1,13 @@
 """Opens sealed envelopes, written afresh from rule Y3 of docs/internals/protocol.md.
 
-No topic of the check has an owner, so a payment's one reader is its payer.
+A payment of the check has one topic at the most. Its one reader is the party with that topic's name,
+or else its payer.
 """
 
 import hmac
 import os
 import tomllib
+from itertools import product
 from pathlib import Path
 
 from nacl.bindings import crypto_aead_aes256gcm_decrypt, crypto_scalarmult, crypto_scalarmult_base
@@ -39,11 +41,17 @@ class Opener:
         self.reload()
 
     def reload(self):
+        """Works out the keys that each party shares with each, under all their view keys."""
         pairs, text = {}, self.file.read_text() if self.file.exists() else ""
-        for it in tomllib.loads(text).get("key", []):
-            public = crypto_scalarmult_base(secret := bytes.fromhex(it["view_secret"]))
-            shared = crypto_scalarmult(secret, public) + public + public
-            pairs.setdefault(it["party"], []).append(hmac.digest(self.cluster, shared, "sha256"))
+        tables = tomllib.loads(text).get("key", [])
+        keys = dict.fromkeys((it["party"], bytes.fromhex(it["view_secret"])) for it in tables)
+        for (payer, secret), (reader, readers_secret) in product(keys, keys):
+            own, theirs = crypto_scalarmult_base(secret), crypto_scalarmult_base(readers_secret)
+            shared = crypto_scalarmult(secret, theirs) + own + theirs
+            pair = hmac.digest(self.cluster, shared, "sha256")
+            # A payer seals for itself under a single key.
+            if payer != reader or own == theirs:
+                pairs.setdefault((payer, reader), []).append(pair)
         self.pairs = pairs
 
     def open(self, account: int | None, sealed: bytes) -> tuple[bytes, str | None]:
@@ -56,7 +64,8 @@ class Opener:
             topics_end += 1 + sealed[topics_end]
         salt, commitment = sealed[topics_end:][:16], sealed[topics_end + 16 :][:32]
         head, body = sealed[: topics_end + 49], sealed[topics_end + 49 :]
-        for pair in self.pairs.get(f"payer-{account}", ()):
+        payer, topic = f"payer-{account}", sealed[topics_start + 2 : topics_end].decode("latin-1")
+        for pair in self.pairs.get((payer, topic)) or self.pairs.get((payer, payer), ()):
             disclosure = _expand(pair, b"tidelog/payment/" + salt)
             key = _expand(disclosure, b"tidelog/seal/")
             if _expand(disclosure, b"tidelog/seal/", key, b"\2") != commitment:

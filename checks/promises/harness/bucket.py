@@ -21,14 +21,16 @@ class Bucket(ThreadingHTTPServer):
         self.ailment = None
         # Reads of these objects fail, whatever is put there.
         self.unreadable: set[str] = set()
-        # What a validator's configuration needs to archive here.
-        self.settings = (
-            f'[archive]\nbucket = "s3://{NAME}/zero"\n'
-            f'[archive.options]\nendpoint = "http://127.0.0.1:{port}"\n'
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def settings(self, prefix="zero") -> str:
+        """What a node's configuration needs to archive here."""
+        return (
+            f'[archive]\nbucket = "s3://{NAME}/{prefix}"\n'
+            f'[archive.options]\nendpoint = "http://127.0.0.1:{self.server_port}"\n'
             'allow_http = "true"\nregion = "eu-west-1"\n'
             'access_key_id = "test"\nsecret_access_key = "test"\n'
         )
-        threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_):
         """A validator that is killed leaves its requests unfinished."""

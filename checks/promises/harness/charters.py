@@ -26,18 +26,22 @@ def rotate(world, node: int) -> list[str]:
 def enrol(world, *flags) -> tuple[int, str]:
     """Makes the folder of the next spare. Returns its id and its `.member` file."""
     node = next(it for it in world.spares if not world.config(it).exists())
-    name = mirroring.name_of(node) if "--mirror" in flags else f"node-{node}"
+    is_seatless = "--mirror" in flags or "--shard-of" in flags
+    name = mirroring.name_of(node) if is_seatless else f"node-{node}"
     words = ["--peer", f"127.0.0.1:{PEER_PORT + node}", "--client", world.url(node)]
     words += ["--dir", world.config(node).parent, "--out", world.root / "exchange"]
     file = operate(world, "charter", "enrol", name, "--cluster", world.cluster, *words, *flags)
     mount(world.data(node))
-    world.configure(node, None, "--mirror" in flags)
-    if world.token_holders:
-        # Its port admits only tokens that begin with its key.
-        made = operate(world, "token", "--config", world.config(node))
-        world.token_prefixes[node] = made.partition(".")[0] + "."
-        world.configure(node, None, "--mirror" in flags)
+    world.configure(node, None, is_seatless)
+    world.make_tokens(node, is_seatless)
     return node, file
+
+
+def new_view_key(world, party: str, folder: Path) -> list:
+    """Adds one to the `view.keys` in `folder`. Returns the flags that put it into a draft."""
+    operate(world, "view-key", "new", party, "--dir", folder, "--out", folder, promises="N54")
+    world.share_view_keys(folder)
+    return ["--party", folder / f"{party}.party"]
 
 
 class Charter:
@@ -99,6 +103,10 @@ class Charter:
         self.world.mirrors.append(mirror)
         self._start(mirror)
         mirroring.watch(self.world, mirror)
+
+    def add_shard(self, shard: int, mirror: int):
+        self.world.shards[shard] = mirror
+        self._start(shard)
 
     def _start(self, node: int):
         self.world.spares.remove(node)

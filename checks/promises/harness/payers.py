@@ -232,7 +232,7 @@ def quitter(world, dice, gateway, prefix):
         world.note("insisted", promises="P2", name=name, lane=None, sent=sent, done=done)
 
 
-def bulk(world, dice, gateways, prefix, rate, most=400_000, each=250, abandon=None):
+def bulk(world, dice, gateways, prefix, rate, most=400_000, each=250, abandon=None, token=None):
     """Streams `rate` payments a second, `each` to a request, with at most `most` unanswered.
 
     After a break or a refusal it sends those again. Given several gateways, it then picks any, and
@@ -288,7 +288,7 @@ def bulk(world, dice, gateways, prefix, rate, most=400_000, each=250, abandon=No
         time.sleep(0.1)
         with suppress(OSError):
             gateway, heard_at = dice.choice(gateways), world.now()
-            stream, unanswered = Stream(world.ports[gateway], PAY), list(waiting)
+            stream, unanswered = Stream(world.ports[gateway], PAY, token), list(waiting)
             listener = threading.Thread(
                 target=listen, args=[stream, gateway, heard_at], daemon=True
             )

@@ -46,10 +46,10 @@ def _command(world, verb: str, topic: str | None, since: int, until: int, *flags
     return [*map(json.loads, done.stdout.splitlines())] if done.returncode == 0 else None
 
 
-def read_by_command(world, *period) -> bool:
+def read_by_command(world, *period, flags=(), promises="G16") -> bool:
     """`period` is a topic or None, and two times. The log must have reached the second."""
-    if (entries := _command(world, "read", *period, "--json")) is not None:
-        _note(world, "G16", "library", "`read`", clients.checksums(entries), *period)
+    if (entries := _command(world, "read", *period, "--json", *flags)) is not None:
+        _note(world, promises, "library", "`read`", clients.checksums(entries), *period)
     return entries is not None
 
 
@@ -64,26 +64,30 @@ def read_at_gateway(world, name: str, topic: str | None, since: int, until: int)
     return False
 
 
-def make_statement(world, dice, *period) -> bool:
-    """Both verifiers must pass it. They also get bent ones, and the judge gets all that they pass."""
-    if not (lines := _command(world, "statement", *period)):
+def make_statement(world, dice, *period, flags=(), cluster_file=None) -> bool:
+    """Both verifiers must pass it. They also get bent ones, and the judge gets all that they pass.
+
+    They have the founding file, unless they are given another.
+    """
+    verify = partial(_verify, world, cluster_file or world.founding_file)
+    if not (lines := _command(world, "statement", *period, *flags)):
         return False
-    passes = _verify(world, "a statement", lines)
+    passes = verify("a statement", lines)
     world.expect("G17", f"Rust and Python pass the statement of {period}", passes, [True, True])
     heading, at = lines[0]["statement"], dice.randrange(1, len(lines))
-    _verify(world, "a statement that lacks a line", lines[:at] + lines[at + 1 :])
-    _verify(world, "a statement that lacks its end", lines[:-1])
+    verify("a statement that lacks a line", lines[:at] + lines[at + 1 :])
+    verify("a statement that lacks its end", lines[:-1])
     changes = [("topic", b64encode(b"bulk").decode())]
     for by in 1, MINUTE_MS:
         changes += [("since_ms", heading["since_ms"] - by), ("until_ms", heading["until_ms"] + by)]
     for key, value in changes:
         bent = [{"statement": heading | {key: value}}, *lines[1:]]
-        _verify(world, f"a statement with another `{key}`", bent)
+        verify(f"a statement with another `{key}`", bent)
     return True
 
 
-def _verify(world, what: str, lines: list[dict]) -> list[bool]:
-    """The command has no network, no stored proofs, and only the founding file."""
+def _verify(world, cluster_file: Path, what: str, lines: list[dict]) -> list[bool]:
+    """The command has no network, no stored proofs, and only that cluster file."""
     heading, passes, payments = lines[0]["statement"], [False, False], []
     period = b64decode(heading["topic"]).decode(), heading["since_ms"], heading["until_ms"]
 
@@ -95,14 +99,14 @@ def _verify(world, what: str, lines: list[dict]) -> list[bool]:
     with tempfile.TemporaryDirectory(dir=world.root) as folder:
         path, env = Path(folder, "statement"), without_view_keys() | {"XDG_STATE_HOME": folder}
         path.write_text("".join(json.dumps(it) + "\n" for it in lines))
-        words = [world.tidelog, "verify", "--json", "--cluster", world.founding_file, path]
+        words = [world.tidelog, "verify", "--json", "--cluster", cluster_file, path]
         done = subprocess.run(["unshare", "--net", *words], capture_output=True, env=env)
         if done.returncode == 0:
             slots = clients.checksums(map(json.loads, done.stdout.splitlines()[:-1]))
             _note(world, "G17", "library", what, slots, *period)
             passes[0] = True
         with suppress(tidelog.Unproven):
-            tidelog.verify_statement(tidelog.Cluster.load(world.founding_file), path, keep)
+            tidelog.verify_statement(tidelog.Cluster.load(cluster_file), path, keep)
             _note(world, "G17", "python", f"{what} in Python", summary(payments), *period)
             passes[1] = True
     return passes

@@ -79,6 +79,8 @@ class World(Processes):
         self.clock, self.clocks_ahead = "", {}
         # `nodes` has the validators by seat.
         self.nodes, self.mirrors, self.liars = list(NODES), [], set()
+        # By each shard's id, the id of its mirror.
+        self.shards = {}
         # The ids that charters will give out, and the validators whose seats they have taken.
         self.spares, self.leavers = [], []
         # The present epoch, and for each node that is no founder the charter that it starts with.
@@ -97,6 +99,14 @@ class World(Processes):
         name = name or self.token
         return name and self.token_prefixes.get(node, "") + name
 
+    def make_tokens(self, node: int, is_mirror: bool):
+        """The port of any node but a founding validator admits only tokens that begin with its key."""
+        if self.token_holders:
+            done = self.command("token", "--config", self.config(node))
+            assert done.returncode == 0, done.stderr
+            self.token_prefixes[node] = done.stdout.partition(".")[0] + "."
+            self.configure(node, None, is_mirror)
+
     def auth(self, node: int) -> dict:
         return bearer(self.token_at(node))
 
@@ -112,7 +122,11 @@ class World(Processes):
     @property
     def everybody(self) -> list[int]:
         """All nodes of the past, the present and the future."""
-        return [*self.nodes, *self.mirrors, *self.spares, *self.leavers]
+        return [*self.nodes, *self.mirrors, *self.shards, *self.spares, *self.leavers]
+
+    def is_seatless(self, node: int) -> bool:
+        """Whether it runs as `tidelog mirror`."""
+        return node in self.mirrors or node in self.shards
 
     def next_to(self, node: int, seats=1) -> int:
         return self.nodes[(self.nodes.index(node) + seats) % len(self.nodes)]
@@ -200,7 +214,7 @@ class World(Processes):
         # Those addresses are this machine's, but a validator cannot tell.
         if "[witness]" in text:
             text = text.replace("[witness]\n", "[witness]\nsame_disk = true\n")
-        elif not (is_mirror or node in self.mirrors):
+        elif not (is_mirror or self.is_seatless(node)):
             text = self.witness + text
         self.config(node).write_text(text)
 
@@ -237,7 +251,7 @@ class World(Processes):
         for node in nodes:
             self.liars.discard(node)
             self.note("start", node=node)
-            words = ["mirror" if node in self.mirrors else "node", "--config", self.config(node)]
+            words = ["mirror" if self.is_seatless(node) else "node", "--config", self.config(node)]
             words += ["--charter", self.charters[node]] if node in self.charters else []
             self.spawn(
                 node, *self.launcher, self.program_of.get(node, self.tidelog), *words, *flags
@@ -317,14 +331,20 @@ class World(Processes):
         others = [it for it in self.everybody if it not in nodes]
         return [_address(*pair) for pair in itertools.product(nodes, others)]
 
-    def connect_mirror(self, mirror: int):
+    def connect_mirror(self, mirror: int, shard_of: int | None = None):
         """Gives it a disk and links, and rewrites every configuration for the mirrors of now."""
-        self.mirrors.append(mirror)
+        if shard_of is None:
+            self.mirrors.append(mirror)
+        else:
+            self.shards[mirror] = shard_of
         mount(self.data(mirror))
         for it in self._links([mirror]):
             run("ip", "address", "add", f"{it}/32", "dev", "lo")
-        for node in *self.nodes, *self.mirrors:
+        if CERTIFICATES:
+            CERTIFICATES[PORT + mirror] = CERTIFICATES[PORT]
+        for node in *self.nodes, *self.mirrors, *self.shards:
             self.configure(node, None)
+        self.make_tokens(mirror, is_mirror=True)
 
     @contextmanager
     def cut_off(self, *nodes: int):
@@ -379,7 +399,8 @@ class World(Processes):
     ):
         """Starts one at `node`. If the last flag is `--via`, it uses no other validator.
 
-        Unless it is given an account at its first start, it gets one of its own.
+        Unless it is given an account at its first start, it gets one of its own. With no `key` it
+        only reads.
         """
         port = self.ports.setdefault(name, GATEWAY_PORT + len(self.ports))
         unused = max(self.accounts.values(), default=-1) + 1
@@ -387,7 +408,8 @@ class World(Processes):
         self.note("gateway", gateway=name, account=account, has_deadline="--deadline" in flags)
         self.memory_limits_mb[name] = GATEWAY_MB
         words = ["gateway", "--cluster", cluster or self.cluster, "--listen", f"127.0.0.1:{port}"]
-        words += ["--dir", folder or self.root / name, "--payer-key", self.payer_key(account, key)]
+        words += ["--dir", folder or self.root / name]
+        words += ["--payer-key", self.payer_key(account, key)] if key else []
         words += [*flags, node] if "--via" in flags else [*flags, "--node", node]
         return self.spawn(name, self.program_of.get(name, self.tidelog), *words, env=env)
 

@@ -90,6 +90,15 @@ def answers_are_true(history):
             yield "P3", f"{it['gateway']} answered {key} with {it['status']}"
 
 
+def refusals_use_no_key(history):
+    statuses = defaultdict(set)
+    for it, key in _attempts(history):
+        statuses[key].add(it.get("status"))
+    for key in [key for key, it in statuses.items() if it == {429}]:
+        rows = history.records.get(key)
+        yield "N69", rows and f"{key} got only 429, and is used up in slot {rows[0].slot}"
+
+
 def payers_sent_what_counts(history):
     """Nobody pays in another's name. Only `DELETE` and a gateway's own deadline cancel a key."""
     sendings = _sendings(history)
@@ -145,6 +154,7 @@ def one_version_of_a_list_is_paid(history):
 RULES = [
     a_key_counts_once,
     answers_are_true,
+    refusals_use_no_key,
     payers_sent_what_counts,
     deadlines_are_the_payers,
     a_spare_cuts_off,

@@ -23,6 +23,8 @@ VIEWS = {
     "gateway": ("P4 G13", "G14", "payments"),
     "gateway, unsigned": ("P4 G13", "G14", "entries"),
     "library": ("G13 N19", "G14", "entries"),
+    "a stranger's gateway": ("G18 N66", "G14", "unopened"),
+    "offline": ("N68", "G14", "entries"),
     "export": ("N32", "", "entries"),
     "library beside a liar": ("N20", "G14", "entries"),
     "python": ("N22", "", "payments"),

@@ -4,10 +4,9 @@ Each process has a FUSE disk of its own, which can hang at a chosen change and t
 not synced. The seed picks the cuts and the losses, but the processes' timing is their own.
 """
 
-import subprocess
 import sys
 
-from promises import APART
+from promises import run_apart
 from promises.power import controls, storm, sweeps
 from promises.verdict import Verdict
 
@@ -32,7 +31,6 @@ CUTTING_SECONDS, ENDS_WITHIN = 120, 225
 def run(name: str, options) -> Verdict:
     folder = options.out / name
     folder.mkdir()
-    limit = ["timeout", "--foreground", "--signal=KILL", str(CUTTING_SECONDS + ENDS_WITHIN)]
     program = [sys.executable, "-m", "promises.power", folder, options.programs, str(options.seed)]
-    subprocess.run([*limit, *APART, *program])
+    run_apart(program, CUTTING_SECONDS + ENDS_WITHIN)
     return Verdict.load(folder)

@@ -9,15 +9,17 @@ import sys
 import tempfile
 from functools import partial
 
-from promises import APART
+from promises import run_apart
 from promises.judge import forgeries
 from promises.scenarios import (
+    admission,
     applications,
     archives,
     copies,
     damage,
     export,
     failover,
+    fallback,
     files,
     folders,
     founding,
@@ -28,16 +30,20 @@ from promises.scenarios import (
     mirrors,
     mixed,
     moments,
+    offline,
     operators,
     ordeals,
+    overload,
     pace,
     parking,
     releases,
     retired_keys,
     seats,
+    shards,
     strangers,
     times,
     turns,
+    view_keys,
 )
 from promises.verdict import Verdict
 
@@ -54,10 +60,11 @@ _ORDEALS |= {
 }
 # These share one queue, so that they do not slow each other.
 _HEAVY = _named(failover.hung_home, failover.dead_home, failover.restart, folders.budget)
-# The longest come first.
 _OTHERS = _named(
     *(mixed.mixed, files.harm_in_turn, files.harm_running, turns.wipe_in_turn, operators.alerts),
     *(seats.resizes, times.wrong_clocks, times.time_at_mirrors, seats.locked_leavers),
+    *(shards.shards, shards.shards_and_charters, fallback.fallback, parking.lying_carriers),
+    *(view_keys.view_keys, admission.admission, offline.offline, overload.overload),
     *(parking.parked_amid_lost_disks, parking.parked_amid_charters),
     *(members.new_members, members.new_keys, members.mirrors_and_members, members.sleepers),
     *(members.former_keys, members.expulsion, members.new_payers, members.chartered_mirrors),
@@ -103,8 +110,7 @@ def run(name: str, options) -> Verdict:
     with tempfile.TemporaryDirectory() as scratch:
         os.chmod(scratch, 0o755)
         seconds = ORDEAL_ENDS_WITHIN if name in _ORDEALS else ENDS_WITHIN
-        limit = ["timeout", "--foreground", "--signal=KILL", str(seconds)]
         play = ["play", folder, scratch, options.programs, str(options.seed)]
-        subprocess.run([*limit, *APART, *program, *play, *["--calm"] * options.calm])
+        run_apart([*program, *play, *["--calm"] * options.calm], seconds)
     subprocess.run([*program, "judge", folder])
     return Verdict.load(folder)

@@ -224,7 +224,7 @@ def _harm_pack(bucket, key: str, how: str):
 
 def _give(world, bucket):
     with open(world.config(0), "a") as config:
-        config.write(bucket.settings)
+        config.write(bucket.settings())
 
 
 def _bytes_received(pid: int) -> int:

@@ -301,9 +301,7 @@ def unreadable_files(world):
     """All start with a file that cannot be read: the journal, and then one of each other kind."""
     for kind in "safety/journal", "own/0*", "chunks/0*", "blocks/*", "log/*", "*/manifest":
         world.kill(*world.nodes)
-        files = {
-            it: world.random.choice(sorted(world.data(it).glob(kind))[-4:]) for it in world.nodes
-        }
+        files = {it: world.random.choice(_newest_files(world.data(it), kind)) for it in world.nodes}
         for node, path in files.items():
             path.rename(world.data(node) / "aside")
             path.symlink_to(path.name)  # ELOOP, even for root
@@ -316,6 +314,13 @@ def unreadable_files(world):
             # If the validator has deleted or replaced the file, that stands.
             aside.rename(path) if path.is_symlink() else aside.unlink()
         goes_on(world, seconds=0)
+
+
+def _newest_files(data, pattern: str) -> list:
+    """The last four that match, and the last one in each folder that does."""
+    found = sorted(data.glob(pattern))
+    inside = [file for it in found if it.is_dir() for file in sorted(it.iterdir())[-1:]]
+    return [it for it in found if it.is_file()][-4:] + inside
 
 
 def reload(world):

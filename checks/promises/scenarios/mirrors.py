@@ -6,7 +6,7 @@ import time
 from promises.harness import clients, mirroring, payers
 from promises.harness.disks import fill, free
 from promises.harness.mirroring import await_readiness, name_of
-from promises.harness.world import AGREE, MIRRORS, NODES, PORT, SMALL, SPARE_MIRROR
+from promises.harness.world import AGREE, HEALS_WITHIN, MIRRORS, NODES, PORT, SMALL, SPARE_MIRROR
 from promises.scenarios import faults
 from promises.scenarios.chunks import start_downloading
 from promises.scenarios.copies import race
@@ -123,6 +123,15 @@ def expect_read(world, promise: str, when: str, start: int, topic: str | None, *
     done = read_beside_liars(world, world.cluster, start, topic, True, *flags)
     what = f"{when}, a read of the topic {topic} ({done.stderr[-300:]!r}) exits with"
     world.expect(promise, what, done.returncode, 0)
+
+
+def await_read(world, promise: str, cluster_file, slot: int, *flags):
+    """A current read of the topic `a`. That may be refused for a while, so it is run until it passes."""
+
+    def passes():
+        return read_beside_liars(world, cluster_file, slot, "a", True, *flags).returncode == 0
+
+    world.wait(promise, f"a read from slot {slot} with the flags {flags}", passes, HEALS_WITHIN)
 
 
 def dead_mirrors(world):

@@ -1,18 +1,24 @@
 """Blocks park batches and gateways hedge them all the time, amid faults (rules X21 to X23)."""
 
 import time
+from collections import Counter
 
 from promises.harness import charters, clients, payers
 from promises.harness.charters import Charter
 from promises.harness.record import Log
-from promises.harness.world import NODES, SMALL
+from promises.harness.world import HEALS_WITHIN, NODES, SMALL
 from promises.scenarios import faults, handovers
 from promises.scenarios.chunks import expect_pairs_to_serve
 from promises.scenarios.firms import Gateway, start_applications
 
 LONE, COPIES = ["g0", "g1"], ["copy-0", "copy-1"]
 # With fewer than these, the case has not tried what it is for.
-LEAST_PARKED, LEAST_REPEATED = 20, 5
+LEAST_PARKED, LEAST_REPEATED, LEAST_LANES = 20, 5, 4
+# What a lane carries in a second beside lying carriers, and what those tell in each round.
+LANE_RATE = 400
+CARRIERS_LIES = [["Lure"], ["CheatClients"], ["ForgeBatches"], ["Withhold", "Stall"]]
+CARRIERS_LIES += [["CheatClients", "ForgeBatches", "Equivocate", "FalseReports"]]
+LIE_SECONDS = 12
 
 
 def parked_amid_lost_disks(world):
@@ -38,12 +44,51 @@ def parked_amid_charters(world):
     _end(world)
 
 
+def lying_carriers(world):
+    """An account needs several lanes, and two of its seven carriers lie (P12)."""
+    world.nodes, liars = list(range(7)), [5, 6]
+    world.found(SMALL, quota={"transactions_per_s": LANE_RATE})
+    for node in liars:
+        world.make_liar(node)
+    world.has_uneven_relays = True
+    large = Gateway(world, "large", homes=liars, has_relay=True)
+    world.go(large.upset, [Gateway.kill, Gateway.kill_often], (15, 30))
+    start_applications(world, ["large"], rate=2 * LANE_RATE, each=20, forges_at=world.honest)
+    world.go(payers.lister, ["large"], "list")
+    for name, home in zip(COPIES, liars, strict=True):
+        gateway = Gateway(world, name, account=1, homes=[home], has_relay=True)
+        world.go(gateway.upset, [Gateway.kill, Gateway.pause, Gateway.put_back], (10, 20))
+    for it in payers.roamer, payers.lister, payers.hurrier, payers.canceller:
+        world.go(it, COPIES, it.__name__)
+
+    for turn, lies in enumerate(CARRIERS_LIES):
+        for node in liars:
+            world.tell_lies(node, *lies)
+        time.sleep(LIE_SECONDS)
+        # With the liars, too few validators may be left to vote while this one is away.
+        if not world.calm:
+            node, kind = world.random.choice(world.honest), ["kill", "pause", "cut"][turn % 3]
+            world.fault(f"{kind} {node}")
+            with faults.away(world, node, kind):
+                time.sleep(world.random.uniform(1, 4))
+        for gateways in ["large"], COPIES:
+            name = f"beside-liars-{turn}-at-{gateways[0]}"
+            outcome, _ = payers.pay_up(world, gateways, name, patience=HEALS_WITHIN, under="P12")
+            world.expect("P12", f"a payment while carriers tell the lies {lies}", outcome, "saved")
+    world.join()
+    told = sum(map(world.lies_told, liars), Counter())
+    world.kill(*liars)
+    log = clients.finish(world)
+    assert world.calm or all(told[it] for it in ("lure", "cheat-clients", "forge-batches")), told
+    lanes = {log.headers[slot]["lane"] for slot, it in log.marks.items() if it["account"] == 0}
+    assert len(lanes) >= LEAST_LANES, lanes
+    _require_parking(world, log)
+
+
 def _new_view_key(world, _, fault=lambda: None):
     folder = world.root / f"view-key-{world.epoch}"
-    words = f"payer-{world.accounts[LONE[0]]}", "--dir", folder, "--out", folder
-    charters.operate(world, "view-key", "new", *words, promises="N54")
-    world.share_view_keys(folder)
-    handovers.amid(world, Charter(world, "--party", *folder.glob("*.party")).approve(), fault)
+    change = charters.new_view_key(world, f"payer-{world.accounts[LONE[0]]}", folder)
+    handovers.amid(world, Charter(world, *change).approve(), fault)
     handovers.conclude(world)
 
 
@@ -73,7 +118,10 @@ def _begin(world):
 def _end(world):
     world.join()
     expect_pairs_to_serve(world, "N1 N7")
-    log = clients.finish(world)
+    _require_parking(world, clients.finish(world))
+
+
+def _require_parking(world, log: Log):
     parked, repeated = count_parked(log), count_repeated(log)
     world.note("parking", slots=len(log.headers), parked=parked, repeated=repeated)
     assert parked >= LEAST_PARKED and repeated >= LEAST_REPEATED, (parked, repeated)
