@@ -221,6 +221,10 @@ These are one run each. Other tenants took 4 to 5% of the median machine's proce
 **`liars-128` ends, and every promise holds.** Its p99 was 4,159 ms against 2,500, its longest wait 6,013 against 5,000, and the payee's p99 6,239 against 3,500. From 21 s on, the median was 1.2 to 1.8 s and the p99 under 2.7 s, whether the 42 lied or were silent.
 So the miss is the six seconds after the lies begin. The leader was a liar, and was replaced within 0.7 s. But the rotation then chose a validator in South America, which needed 1.3 to 2.1 s for each of seven blocks before it was replaced too. A rotation that knows who is well placed would change a rule of agreement, and was not tried.
 
+## The seventh question for many machines
+
+Written before the run. Shards have [their mends](decisions/reading/shards-at-2-kb.md), and a large firm's lanes now take turns. Do both hold at 128, in the whole of `iso-128` and `drop-128`? The gateways are traced too this time, since the last run could only infer why some batches wait. What is found can still change the release, whose own figures need a last run on the same 203 machines.
+
 ## What stands in the way
 
 No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
