@@ -456,7 +456,7 @@ impl Carriers {
             if needs_credit {
                 self.hedging.spend();
             }
-            if self.flights.doubt_parking(place) {
+            if self.flights.doubt_parking(now, place) {
                 self.failure_at = Some(now);
             }
             // Behind another queue, it might not be sealed any sooner.
@@ -512,6 +512,7 @@ impl Carriers {
         if network.len() == 1 && oldest.bytes() > 0 {
             return;
         }
+        self.flights.doubt_parking(now, 0);
         let oldest = &mut self.flights.0[0];
         oldest.write_off(
             (oldest.sendings.len() + 1).saturating_sub(MOST_SENDINGS.min(network.len())),

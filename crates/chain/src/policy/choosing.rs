@@ -57,21 +57,42 @@ impl<'a> Choice<'a> {
         };
         let best_share = self.usable().map(|it| share(it, size(it))).fold(f64::EPSILON, f64::max);
         let waited = self.now - unsigned.since;
+        let elsewhere = self.pool.speeds.dispersal(None, (bytes as f64 * best_share) as usize);
         let cost = |stream: &Stream| {
-            // The keys that do not fit go on waiting. Once few more batches may be unanswered, a
-            // small one also takes the place of a large one.
+            // The keys that do not fit go on waiting, and have yet to be dispersed elsewhere. Once
+            // few more batches may be unanswered, a small one takes the place of a large one.
             let shortfall = match self.is_window_tight() {
                 true => waited
                     .min(LONGEST_SHORTFALL)
                     .mul_f64(1.0 - share(stream, size(stream)) / best_share),
-                false => waited.mul_f64(1.0 - share(stream, advised_size(stream).0)),
+                false => (waited + elsewhere).mul_f64(1.0 - share(stream, advised_size(stream).0)),
             };
             // The batch grows while it waits for the lane's quota.
             let wait = self.pool.standing(stream).has_quota_at().saturating_sub(self.now);
             let growth = 1.0 + wait.div_duration_f64(waited.max(BACKLOG_SPACING));
             self.cost(stream, (size(stream) as f64 * growth) as usize, false) + shortfall
         };
-        self.best(self.flights.0.len(), size, is_fit, cost)
+        let place = self.flights.0.len();
+        let best = self.best(place, size, &is_fit, cost)?;
+        // Lanes that are about as good take turns. A stated rate is often a third too high, and
+        // batches that follow each other closely then overflow the lane's link.
+        let (its_rest, most) = (self.rest(best, bytes), cost(best) + AS_GOOD);
+        let rested = self.usable().filter(|it| self.rest(it, bytes) < its_rest && is_fit(it));
+        let as_good = rested
+            .filter(|it| it.is_far() <= best.is_far() && size(it) == bytes && cost(it) <= most);
+        let ready = as_good
+            .filter(|it| self.waits(place, bytes, it).is_none() && !self.is_own_link_full(it));
+        ready.min_by_key(|it| (self.rest(it, bytes), cost(it))).or(Some(best))
+    }
+
+    /// For how much longer the lane of `stream` should rest from the account's last batch. A further
+    /// lane counts as needing one dispersal of so many `bytes`, so that only a heavy load takes it.
+    fn rest(&self, stream: &Stream, bytes: usize) -> Duration {
+        let speed = stream.advice.and_then(|it| it.speed);
+        let dispersal = |bytes| self.pool.speeds.dispersal(speed, bytes);
+        let ends = self.flights.on(stream.id).map(|it| it.sent_at + dispersal(it.bytes) * TURN);
+        let unused = dispersal(bytes) * u32::from(!stream.is_home);
+        ends.max().map_or(unused, |end| end.saturating_sub(self.now))
     }
 
     /// The same for another sending of the flight at `place`.
@@ -93,7 +114,11 @@ impl<'a> Choice<'a> {
         // Batches that fill the window have passed the gateway's own link, so that is not what limits it.
         let growth = if self.is_window_tight() { UPLOAD_GROWTH } else { 1 };
         let most = advised_size(stream).0.min(stream.window.batch_bytes() * growth);
-        if stream.is_far() { most.min(warm) } else { most }
+        if stream.is_far() || self.pool.standing(stream).has_failed() {
+            most.min(warm)
+        } else {
+            most
+        }
     }
 
     /// Whether half as many batches are unanswered as may be.
@@ -120,17 +145,21 @@ impl<'a> Choice<'a> {
         is_fit: impl Fn(&Stream) -> bool,
         cost: impl Fn(&Stream) -> Duration,
     ) -> Option<&'a Stream> {
-        let offers = self.usable().filter(|it| is_fit(it)).map(|stream| {
-            let is_free = self.has_room(stream);
-            let may_follow = self.may_follow(place, size(stream), stream);
-            let waits = FULL * u32::from(!is_free) + OUT_OF_LINE * u32::from(!may_follow);
-            // A batch that is signed already may as well wait in the lane.
-            let has_quota = place < self.flights.0.len()
-                || self.pool.standing(stream).has_quota_at() <= self.now;
-            (cost(stream) + waits, is_free && may_follow && has_quota, stream)
-        });
-        let (_, is_ready, stream) = offers.min_by_key(|(cost, ..)| *cost)?;
-        (is_ready && (place == 0 || !self.is_own_link_full(stream))).then_some(stream)
+        let offers = self.usable().filter(|it| is_fit(it));
+        let offers = offers.map(|it| (self.waits(place, size(it), it), it));
+        let (waits, stream) =
+            offers.min_by_key(|(waits, it)| cost(it) + waits.unwrap_or_default())?;
+        (waits.is_none() && (place == 0 || !self.is_own_link_full(stream))).then_some(stream)
+    }
+
+    /// What it costs to wait for `stream`, unless that can take so many `bytes` at `place` now.
+    fn waits(&self, place: usize, bytes: usize, stream: &Stream) -> Option<Duration> {
+        let (is_free, may_follow) = (self.has_room(stream), self.may_follow(place, bytes, stream));
+        // A batch that is signed already may as well wait in the lane.
+        let has_quota =
+            place < self.flights.0.len() || self.pool.standing(stream).has_quota_at() <= self.now;
+        let waits = FULL * u32::from(!is_free) + OUT_OF_LINE * u32::from(!may_follow);
+        (!is_free || !may_follow || !has_quota).then_some(waits)
     }
 
     fn has_room(&self, stream: &Stream) -> bool {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_core::{Digest, SignedBatch, ValidatorId};
 
-use super::parameters::{SLOWEST_UPLOAD, SMALL_BATCH_BYTES};
+use super::parameters::{OVERTAKEN_FOR, SLOWEST_UPLOAD, SMALL_BATCH_BYTES};
 use crate::calls::CallId;
 
 /// All but the last are only the carrier's word.
@@ -53,6 +53,8 @@ impl Sending {
 
     /// From when the batch no longer relies on it, if others may be ahead for so long a `window`.
     fn given_up_at(&self, window: Duration) -> Option<Duration> {
+        // The hedge of a batch that is truly parked is answered from the log, and is no repeat.
+        let window = if self.stage == Stage::Parked { OVERTAKEN_FOR } else { window };
         let orphaned_at = self.orphaned_at.filter(|_| self.stage < Stage::Parked);
         // A batch in a queue that moves is mostly sealed before a hedge could win.
         let moved_at = Some(self.waits_since + window).filter(|_| self.stage == Stage::Received);
@@ -167,15 +169,14 @@ impl Flights {
     }
 
     /// Says whether the flight at `place` has been called parked for too long. If so, whatever else
-    /// that carrier calls parked is overtaken too.
-    pub fn doubt_parking(&mut self, place: usize) -> bool {
+    /// that carrier calls parked is given up too.
+    pub fn doubt_parking(&mut self, now: Duration, place: usize) -> bool {
         let mut claims = self.0[place].sendings.iter().filter(|it| it.stage == Stage::Parked);
-        let Some(Sending { call, overtaken, .. }) = claims.next_back().cloned() else {
-            return false;
-        };
+        let Some(call) = claims.next_back().map(|it| it.call) else { return false };
+        let since = now.saturating_sub(OVERTAKEN_FOR);
         for other in self.0.iter_mut().flat_map(|it| &mut it.sendings) {
             if (other.call, other.stage, other.orphaned_at) == (call, Stage::Parked, None) {
-                other.overtaken = other.overtaken.or(overtaken);
+                other.overtaken.get_or_insert((Stage::Counted, since));
             }
         }
         true

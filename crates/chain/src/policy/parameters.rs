@@ -40,6 +40,10 @@ pub const AWAY: Duration = Duration::from_millis(30);
 /// What a lane costs that has none of the account's batches. Each further lane is one more that can
 /// hold up all later batches.
 pub const FURTHER_LANE: Duration = Duration::from_millis(40);
+/// A lane that has had a batch within so many times its dispersal leaves the next to one that has
+/// rested longer, if that costs at most so much more.
+pub const TURN: u32 = 3;
+pub const AS_GOOD: Duration = Duration::from_millis(60);
 /// A lane is sent at once the batches that its pace allows in this time. Its quota allows twice that.
 pub const BURST: Duration = Duration::from_millis(500);
 /// For how long a carrier's word on its speed counts once its stream is closed.
@@ -88,8 +92,10 @@ pub const MOST_GRACE: u32 = 3;
 /// What a new connection sends in its first round trip, and the least that a lane disperses in that time.
 pub const FIRST_FLIGHT_BYTES: usize = 14_000;
 pub const FIRST_DISPERSAL_BYTES: usize = 50_000;
-/// A batch for a far lane is at most so many times the largest that it has had, since its slow start
-/// would hold up all later batches.
+/// A connection that has been idle for this long is as slow as a new one.
+pub const COLD_AFTER: Duration = Duration::from_millis(1500);
+/// A batch for a lane that is far, or has failed, is at most so many times the largest that it has
+/// had, since its slow start would hold up all later batches.
 pub const LANE_GROWTH: usize = 2;
 /// The most that an upload's slow start is allowed. A liar chooses its own distance.
 pub const LONGEST_SLOW_START: Duration = Duration::from_millis(800);

@@ -29,6 +29,13 @@ impl Penalty {
         self.set(now, self.get(now).max(delay), 4);
     }
 
+    /// Lets it begin to fade anew, unless it has faded.
+    pub fn renew(&mut self, now: Duration) {
+        if now < self.since + self.memory {
+            self.since = now;
+        }
+    }
+
     /// Moves it a part of the way up to `delay`. Every lane loses a packet now and then.
     pub fn nudge(&mut self, now: Duration, delay: Duration) {
         let present = self.get(now);

@@ -133,7 +133,9 @@ impl Pool {
         if let CarryEvent::Advice(advice) = event {
             if stream.advice.replace(*advice).is_none() {
                 standing.note_latency(now, now - stream.opened_at);
-                stream.window.note_round_trip((now - stream.opened_at) / 2);
+                // Home's stream is never opened anew, so one late first advice would count against it for good.
+                let least = standing.latency.filter(|_| stream.is_home);
+                stream.window.note_round_trip(least.unwrap_or(now - stream.opened_at) / 2);
                 self.review_at = Duration::ZERO;
             }
             standing.silence.answered(silence);
@@ -192,6 +194,7 @@ impl Pool {
         }
         self.speeds = Speeds::among(self.streams.iter().filter_map(|it| it.advice?.speed));
         self.share_upload_window();
+        self.streams.iter_mut().for_each(|it| it.cool(now));
         let is_used =
             |it: &Stream| is_busy(it.id) || it.used_at.is_some_and(|at| now < at + MEMORY);
         let spares = self.spares(now, network, is_used);

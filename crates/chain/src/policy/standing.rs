@@ -16,7 +16,7 @@ pub struct Standing {
     pub survey_at: Duration,
     /// How long it may be silent.
     pub silence: Patience,
-    /// The largest batch that its lane has had certified.
+    /// The largest batch that its lane has had certified, since its stream last failed.
     pub certified_bytes: usize,
     /// What it has last said of its lane, and when.
     pub speed: Option<(LaneSpeed, Duration)>,
@@ -86,6 +86,14 @@ impl Standing {
         let doubled = if now < until + LONGEST_ABSENCE { last * 2 } else { Duration::ZERO };
         let absence = doubled.clamp(ABSENCE, LONGEST_ABSENCE);
         self.absence = (absence, now + absence);
+        // It may come back with new connections, and with much to catch up on.
+        self.certified_bytes = 0;
+        self.penalty.renew(now);
+    }
+
+    /// Whether a stream to it has ever failed.
+    pub fn has_failed(&self) -> bool {
+        !self.absence.0.is_zero()
     }
 
     pub fn is_absent(&self, now: Duration) -> bool {

@@ -87,6 +87,13 @@ impl Stream {
         self.window.round_trip() * doublings(self.warm_bytes, self.on_the_way() + bytes)
     }
 
+    /// Notes that TCP starts slowly again if the stream has been idle.
+    pub fn cool(&mut self, now: Duration) {
+        if self.uploads.is_empty() && self.used_at.is_some_and(|at| at + COLD_AFTER <= now) {
+            self.warm_bytes = FIRST_FLIGHT_BYTES;
+        }
+    }
+
     /// Whether the carrier is in another region.
     pub fn is_far(&self) -> bool {
         !self.is_home && self.window.round_trip() >= MUCH_FURTHER / 3

@@ -135,6 +135,27 @@ fn a_large_firm_uses_as_many_near_lanes_as_it_needs_and_no_more_batches() {
 }
 
 #[test]
+fn a_large_firms_lanes_take_turns() {
+    let mut firm = Firm::large();
+    firm.run(seconds(5));
+    let lanes = Vec::from_iter(firm.world.log.chain().rev().map(|it| it.proof.header.lane));
+    assert!(lanes[..80].windows(4).all(|it| !it[1..].contains(&it[0])), "{lanes:?}");
+}
+
+#[test]
+fn a_home_that_was_down_for_long_gets_no_batch_as_soon_as_it_is_back() {
+    let mut firm = Firm::small();
+    firm.run(seconds(2));
+    firm.set([0], Conduct::Hangs);
+    firm.run(seconds(15));
+    firm.set([0], Conduct::Honest);
+    firm.run(seconds(4));
+    assert!(!firm.lanes(100).contains(&0));
+    firm.run(seconds(12));
+    assert_eq!(firm.lanes(50), [0].into());
+}
+
+#[test]
 fn a_firm_comes_home_once_its_load_has_fallen() {
     let mut firm = Firm::large();
     firm.load = (1, 100);
@@ -243,6 +264,7 @@ fn lanes_that_overstate_their_speed_cost_a_large_firm_one_hedge() {
     }
     assert_at_most(firm.run(seconds(4)), 1900);
     assert_at_most(firm.run(seconds(4)), 1100);
+    assert!(firm.world.log.repeats() <= 3, "{}", firm.world.log.repeats());
 }
 
 #[test]
