@@ -42,7 +42,7 @@ libfuzzer_sys::fuzz_target!(|input: ([u8; 3], Vec<Edit>)| {
         while let Ruling::Judge(slot) = payee.rule(mirror.id, &claim) {
             payee.judge(mirror.id, &claim, slot, Some(&TRUTH.batches[slot.0 as usize]));
         }
-        // Before the cut-over, no payer's signature stands against the mirrors' word.
+        // Before the start of signing, no payer's signature stands against the mirrors' word.
         if payee.rule(mirror.id, &claim) != Ruling::Accept || claim.block().accounts_root.is_none()
         {
             continue;

@@ -1,4 +1,4 @@
-"""docs/vectors/signed.json: a log that crosses the cut-over, and what a liar cannot make of it."""
+"""docs/vectors/signed.json: a log that crosses the start of signing, and what a liar cannot make of it."""
 
 import json
 from base64 import b64encode

@@ -1,4 +1,4 @@
-"""Payments from before the cut-over count once."""
+"""Unsigned payments count once."""
 
 import pytest
 from test_vectors import CLUSTER, VECTORS

@@ -296,8 +296,10 @@ impl Roster {
         let mut members =
             paths.iter().map(|it| Enrolled::load(it)).collect::<Result<Vec<_>, _>>()?;
         if !Thresholds::SIZES.contains(&members.len()) {
-            let problem =
-                format!("it holds {} members, and a cluster has 4 to 1,000", members.len());
+            let problem = format!(
+                "a cluster has 4 to 1,000 members, and it holds the files of {}",
+                members.len()
+            );
             return Err(FileError::new(exchange, problem, gather));
         }
         members.sort_by(|a, b| a.identity.cmp(&b.identity));

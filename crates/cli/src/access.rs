@@ -556,7 +556,9 @@ fn needed_addresses(cluster: &Cluster, options: &Options) -> Vec<String> {
 /// Adds what a user of the command line can do about `error`.
 pub fn with_remedy(error: Error) -> anyhow::Error {
     let remedy = match error {
-        Error::Denied { .. } => "ask its operator for a token, and name it with --token-file",
+        Error::Denied { .. } => {
+            "ask its operator for a token, and name it with --token-file; to use several nodes, have each list a certificate, and name that with --identity"
+        }
         Error::Timeout { trouble: Some(ref why), .. } if matches!(**why, Error::Denied { .. }) => {
             "ask its operator for a token, and see with `read` what is saved before sending it again"
         }
@@ -581,7 +583,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "check that --cluster is this cluster's file, or try another --node"
         }
         Error::VoteOnly { .. } => {
-            "leave --node out, or name one that `tidelog status` shows reading, or add --mirror NAME"
+            "leave out --node, --via and TIDELOG_VIA, or name with them a node that `tidelog status` does not show as vote-only"
         }
         Error::Misled(_) => {
             "read those slots again without --topic or with other --signers, and tell the members which mirrors have lied"
@@ -589,7 +591,7 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Unattested(_) => {
             "have the missing mirrors started and let this client read there, or name other --signers"
         }
-        Error::BeforeCutOver => "add --unsigned to get those too, which name no payer",
+        Error::BeforeSigning => "add --unsigned to get those too, which name no payer",
         Error::LacksViewKey { .. } => {
             "get that party's whole view.keys, or name each of its files with --view-keys"
         }

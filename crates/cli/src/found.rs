@@ -212,7 +212,8 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             println!("{}", mirrors_fingerprint(&mirrors));
             eprintln!(
                 "Compare it with every member and mirror, by another way than the files took. Then \
-                 reload the node that uses this file."
+                 reload the node that uses this file, or restart the gateway or exporter. A \
+                 validator needs a restart if `agree` has just been turned on or off."
             );
         }
         Step::Deal => {
@@ -228,9 +229,11 @@ pub fn run(Args { dir, exchange, without, charter, step }: Args) -> Result<()> {
             println!("{}", cluster.committee.id());
             eprintln!(
                 "Compare it with every member, by another way than the files took. If all agree, \
-                 delete {}/founding.*, name a witness in {config}, run `tidelog witness --config \
-                 {config} --first` once, and then run: tidelog node --config {config}",
-                dir.display(),
+                 back up the node.key in {dir}, and delete {dir}/founding.*.\n\
+                 docs/operations.md says how to install the validator, and to open its client port \
+                 to gateways. To try it here, name a witness in {config}, run `tidelog witness \
+                 --config {config} --first` once, and then run: tidelog node --config {config}",
+                dir = dir.display(),
                 config = config.display()
             );
         }

@@ -55,7 +55,7 @@ enum Command {
     Dev(dev::Args),
     /// Run one validator
     Node(node::Args),
-    /// Tell a validator's new or emptied witness which witness came before it
+    /// Appoint a validator's first witness, name the one before a new witness, or check a witness
     Witness(witness::Args),
     /// Run one mirror, which follows the log without a vote and serves reads
     Mirror(mirror::Args),

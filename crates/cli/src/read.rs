@@ -49,10 +49,10 @@ pub struct Args {
     /// Download only the payments of this topic, with proof that none is missing
     #[arg(long, value_name = "T", conflicts_with_all = ["copies", "mark_repeats"])]
     topic: Option<String>,
-    /// Print also what has no payer: plain transactions, and the payments from before the cut-over.
+    /// Print also what has no payer: plain transactions, and the unsigned payments of releases before 0.3.0.
     /// A read without --topic always does
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See
+    // entry in another's name. Turn it on to read unsigned payments. See
     // journal/decisions/reading/reading-signed-payments.md.
     #[arg(long)]
     unsigned: bool,

@@ -74,8 +74,12 @@ impl Credentials {
                 })
             }
         };
+        let token = token.map(read("token")).transpose()?.map(|token| token.trim().to_owned());
+        if token.as_deref() == Some("") {
+            return Err(Error::Setup("the file of the token is empty".into()));
+        }
         Ok(Self {
-            token: token.map(read("token")).transpose()?.map(|token| token.trim().to_owned()),
+            token,
             identity: identity
                 .map(read("identity"))
                 .transpose()?

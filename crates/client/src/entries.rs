@@ -1,7 +1,7 @@
 //! Reading each payment once, with its payer (rule X14).
 //!
 //! A signed payment counts where it stands, so its reader remembers nothing and never looks back. Only the
-//! unsigned payments from before the cut-over have copies, and need the counter of rule E3.
+//! unsigned payments of early releases have copies, and need the counter of rule E3.
 //!
 //! A reader that is resumed again and again polls the log. A source that is cut off, or lies, could tell it for
 //! ever that there is little or nothing new. So a read goes on at a second source when the first has ended it: if
@@ -52,10 +52,10 @@ pub struct Select {
     // measured. Turn it on to conclude that something is not in the log. See
     // journal/decisions/reading/read-barriers.md.
     pub current: bool,
-    /// Whether to give also what has no proven payer: plain transactions, and the payments from before the
-    /// cut-over. Without this, a read that begins before the cut-over fails with [`Error::BeforeCutOver`].
+    /// Whether to give also what has no proven payer: plain transactions, and the unsigned payments of
+    /// early releases. Without this, a read that begins among those fails with [`Error::BeforeSigning`].
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See
+    // entry in another's name. Turn it on to read unsigned payments. See
     // journal/decisions/reading/reading-signed-payments.md.
     pub unsigned: bool,
     /// If false, the read is raw: the rule is applied to what the validator serves, true or not.
@@ -333,7 +333,7 @@ impl EntryReader {
     /// All of `page` that this read is about, with every copy of an unsigned payment.
     fn select(&mut self, page: &Page) -> Result<Entries, Error> {
         if page.is_before_cut_over && !self.unsigned {
-            return Err(Error::BeforeCutOver);
+            return Err(Error::BeforeSigning);
         }
         let reached =
             page.times.iter().find(|(_, time)| self.until.is_some_and(|it| time.get() >= Some(it)));

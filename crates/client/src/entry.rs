@@ -46,7 +46,7 @@ pub enum Origin {
         /// Why it was not opened.
         reason: Reason,
     },
-    /// It is the first valid copy of a payment from before the cut-over, which anybody can have made.
+    /// It is the first valid copy of an unsigned payment, which anybody can have made.
     Unsigned(Payment),
     /// It is a plain transaction, which anybody can have sent.
     Plain,
@@ -129,7 +129,7 @@ impl Entry {
         }
     }
 
-    /// It as a payment from before the cut-over, if it is one.
+    /// It as an unsigned payment, if it is one.
     pub fn unsigned_payment(&self) -> Option<&Payment> {
         if let Origin::Unsigned(payment) = &self.origin { Some(payment) } else { None }
     }

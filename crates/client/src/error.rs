@@ -132,10 +132,10 @@ pub enum Error {
     },
     /// A read of signed payments has met a slot in which unsigned ones count, and would have missed those.
     #[error(
-        "the read begins before the cut-over to signed payments, and would miss the unsigned ones \
+        "the read begins before the first signed payment, and would miss the unsigned ones \
          that count there"
     )]
-    BeforeCutOver,
+    BeforeSigning,
     /// A payment is proven to come from an account that is newer than the reader's cluster file.
     #[error(
         "account {0} has paid, and the cluster file does not list it; get the cluster's current \

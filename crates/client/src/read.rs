@@ -7,7 +7,7 @@
 //! A current read ends at its barrier, unless it follows. A liar could keep a plain read going for as long as the
 //! log grows, so one that lasts gets a barrier too.
 //!
-//! No payer has signed what the slots before the cut-over list, so a read by topic that rests on attestations
+//! No payer has signed what the slots before the start of signing list, so a read by topic that rests on attestations
 //! downloads those whole (rule X15). So it does while too few signers attest ([`fallbacks`](crate::fallbacks)).
 
 use std::sync::{Arc, OnceLock};
@@ -108,7 +108,7 @@ pub struct Reader {
     race: Option<Race<'static, Served>>,
     /// Likewise, and unless the read rests on attestations.
     vetting: Option<Arc<Vetting>>,
-    /// Whether such a read is before the cut-over, or at an offline mirror.
+    /// Whether such a read is before the start of signing, or at an offline mirror.
     reads_whole: bool,
     /// While it downloads whole batches for lack of attestations: how long it has waited for the next page.
     fallback: Option<Duration>,
@@ -331,7 +331,7 @@ impl Reader {
                 (self.scope.until, self.race, self.doubted) = (Some(end), None, None);
                 continue;
             };
-            // A statement covers only slots with a time, and none before the cut-over has one.
+            // A statement covers only slots with a time, and none before the start of signing has one.
             let is_hearsay = self.vetting.is_some() && !self.reads_whole && page.is_before_cut_over;
             if is_hearsay && !self.scope.keeps_evidence {
                 (self.reads_whole, self.race, self.scope.first) =

@@ -48,7 +48,7 @@ pub enum AttestedSlot {
     Unmarked {
         /// The digest of its header.
         header: Digest,
-        /// Only before the cut-over: its unsigned payments.
+        /// Only before the start of signing: its unsigned payments.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         unsigned: Option<TopicProof>,
     },

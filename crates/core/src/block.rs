@@ -61,7 +61,7 @@ pub struct Block {
     pub tips_root: Digest,
     /// The digest of the cut that was decided.
     pub cut: Digest,
-    /// The hash of the table of accounts after it. Blocks have one from the cut-over on (rule X17).
+    /// The hash of the table of accounts after it. Blocks have one from the start of signing on (rule X17).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accounts_root: Option<Digest>,
     /// The agreed minute, which is [unknown](Minute::UNKNOWN) at first. Blocks of protocols 3 and 4 have

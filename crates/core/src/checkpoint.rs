@@ -87,7 +87,7 @@ impl Leaf {
     }
 
     /// Its hash in the log's tree. Unless it is a legacy slot's, that covers a label and its kind too,
-    /// so a verifier that knows no signed batches accepts nothing after the cut-over (rule X17).
+    /// so a verifier that knows no signed batches accepts nothing after the start of signing (rule X17).
     pub fn hash(&self) -> Digest {
         let Contents { count, root, topics } = self.contents.unwrap_or(Contents {
             count: 0,

@@ -21,7 +21,7 @@ pub struct Counting<'a> {
 }
 
 impl<'a> Counting<'a> {
-    /// That of a cluster which is before its cut-over, and stays there since nobody may pay.
+    /// That of a cluster which is before its start of signing, and stays there since nobody may pay.
     pub const NO_PAYERS: Counting<'static> = Counting {
         cluster: Digest::ZERO,
         thresholds: Thresholds { n: 4, f: 1, q: 3, k: 2 },

@@ -54,10 +54,10 @@ pub(crate) fn marked_leaf(
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum SlotKind {
-    /// A validator's own batch before the cut-over. Its unsigned payments count by rules E1 to E3.
+    /// A validator's own batch before the start of signing. Its unsigned payments count by rules E1 to E3.
     #[default]
     Legacy,
-    /// A validator's own batch after the cut-over. It holds no payment.
+    /// A validator's own batch after the start of signing. It holds no payment.
     Plain,
     /// A signed batch that does not count. Readers pass over all of it.
     Stale,

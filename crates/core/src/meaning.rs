@@ -20,7 +20,7 @@ pub enum Meaning {
     Expired(Account, Envelope),
     /// A sealed envelope from this account, and what it does if it opens (rule Y4).
     Sealed(Account, Sealed, Effect),
-    /// A copy of an unsigned payment before the cut-over. Whether it counts is for rules E2 and E3 to say.
+    /// A copy of an unsigned payment before the start of signing. Whether it counts is for rules E2 and E3 to say.
     Unsigned(Payment),
 }
 

@@ -1,7 +1,7 @@
 //! Verified reads, cut into pages: what HTTP and gRPC have in common.
 //!
 //! When a read ends its cursor is kept, so that an application that asks for the next page does not cause
-//! slots to be downloaded again: those that were read ahead, and before the cut-over those in which the
+//! slots to be downloaded again: those that were read ahead, and before the start of signing those in which the
 //! reader has looked back for earlier copies.
 
 use std::collections::VecDeque;

@@ -193,10 +193,10 @@ pub enum Refusal {
     #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
     ReadFailed(String),
     #[error(
-        "the read begins before the cut-over to signed payments; add `unsigned=true` to get the \
+        "the read begins before the first signed payment; add `unsigned=true` to get the \
          unsigned payments there too, which name no payer"
     )]
-    BeforeCutOver,
+    BeforeSigning,
     #[error("{0}; put the party's keys in the gateway's view.keys, and try again")]
     Unopened(String),
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
@@ -215,7 +215,7 @@ impl Refusal {
 
     fn codes(&self) -> (StatusCode, Code) {
         match self {
-            Self::Invalid(_) | Self::BeforeCutOver | Self::NoDeadlines => {
+            Self::Invalid(_) | Self::BeforeSigning | Self::NoDeadlines => {
                 (StatusCode::BAD_REQUEST, Code::InvalidArgument)
             }
             Self::Misframed => (StatusCode::BAD_REQUEST, Code::Internal),
@@ -268,7 +268,7 @@ impl Refusal {
 impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         match error {
-            tidelog_client::Error::BeforeCutOver => Self::BeforeCutOver,
+            tidelog_client::Error::BeforeSigning => Self::BeforeSigning,
             tidelog_client::Error::LacksViewKey { .. } | tidelog_client::Error::NoViewKeys(_) => {
                 Self::Unopened(error.to_string())
             }

@@ -124,8 +124,8 @@ fn no_quorum(Overview { members, quorum, .. }: &Overview) -> String {
         )
     } else {
         format!(
-            "nothing can be saved here: it hears {voting} of {n} vote, which is a quorum, but they make no \
-             progress; look for overloaded machines or links"
+            "nothing can be saved here: it hears {voting} of {n} vote, which is a quorum, but as far as it \
+             sees they make no progress; if it votes itself, look for overloaded machines or links"
         )
     };
     if !silent.is_empty() {

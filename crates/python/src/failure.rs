@@ -13,7 +13,7 @@ pyo3::create_exception!(
     "The name of one of the package's exceptions, followed by its arguments."
 );
 
-const BEFORE_CUT_OVER: &str = "the read begins before the cut-over to signed payments; add \
+const BEFORE_SIGNING: &str = "the read begins before the first signed payment; add \
     `unsigned=True` to get the unsigned payments there too, which name no payer";
 
 /// The exception that the package's README gives for `error`. Making it needs no GIL.
@@ -21,7 +21,7 @@ pub fn exception(error: Error) -> PyErr {
     let text = error.to_string();
     match (refusal_status(&error), error) {
         (Some(status), _) => Failure::new_err(("Refused", status, text)),
-        (_, Error::BeforeCutOver) => Failure::new_err(("Refused", 400, BEFORE_CUT_OVER)),
+        (_, Error::BeforeSigning) => Failure::new_err(("Refused", 400, BEFORE_SIGNING)),
         (_, Error::Period(why)) => {
             Failure::new_err(("Refused", 400, format!("{why}; {}", why.remedy())))
         }

@@ -70,7 +70,7 @@ impl Counting {
                 }
             }
         }
-        // No unsigned payment counts after the cut-over (rule X17).
+        // No unsigned payment counts after the start of signing (rule X17).
         let is_cut_over =
             |slot| self.batches.get(&slot).is_some_and(|it| it.0.kind != SlotKind::Legacy);
         for (bytes, position) in receipts.filter(|(_, at)| at.slot < end && !is_cut_over(at.slot)) {

@@ -96,7 +96,7 @@ pub fn describe(payer: &str, account: Account, envelope: &Envelope, object: &mut
     object["topics"] = envelope.topics().map(printable).collect();
 }
 
-/// Adds what is on the envelope of a payment from before the cut-over to a JSON object.
+/// Adds what is on the envelope of an unsigned payment to a JSON object.
 pub fn describe_unsigned(payment: &Payment, object: &mut Value) {
     object["key"] = printable(payment.key()).into();
     object["topics"] = payment.topics().map(printable).collect();

@@ -235,7 +235,7 @@ class Client:
                 yield from map(Entry._make, page)
 
     # `unsigned` gains the history of a cluster that an earlier release founded. Off because any member
-    # can make such an entry in another's name. Turn it on to read across the cut-over. See
+    # can make such an entry in another's name. Turn it on to read unsigned payments. See
     # journal/decisions/reading/reading-signed-payments.md.
     # `memos` gains a look back over up to 32,768 slots that outlasts restarts; the time saved was
     # not measured. Off because a library should write nowhere unasked. Turn it on for a reader that
@@ -260,7 +260,7 @@ class Client:
         With `since` and `until` it yields only those with `since <= time < until`, and ends once the log has
         reached `until`. That raises `Refused` if the log has no time there.
 
-        An `unsigned` read also yields plain transactions, and the payments from before the cut-over. Any
+        An `unsigned` read also yields plain transactions, and the payments from before 0.3.0. Any
         other raises `Refused` if it begins there. For those payments it first looks back, for up to 32,768
         slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
 

@@ -76,7 +76,7 @@ def counted(
     for kind, entries, slot_time in log:
         time = time_of(slot_time.millis) if slot_time.millis else None
         if kind == LEGACY and not unsigned:
-            raise Refused(400, "the log begins before the cut-over, so it needs `unsigned=True`")
+            raise Refused(400, "a read among unsigned payments needs `unsigned=True`")
         for slot, index, data in entries:
             match meaning(kind, slot_time, data):
                 case Envelope(is_cancellation=False) as envelope if not envelope.is_expired(

@@ -253,7 +253,7 @@ class Gateway:
         With `payer` it yields only what that payer has signed.
 
         A `current` read covers all that was saved before it began. An `unsigned` one also yields plain
-        transactions, and the payments from before the cut-over. Any other is refused if it begins there.
+        transactions, and the payments from before 0.3.0. Any other is refused if it begins there.
 
         With `since` and `until` it yields only those with `since <= time < until`, and all of them if the log
         has reached `until`. That is refused if the log has no time there.

@@ -123,7 +123,7 @@ def verify_payment(
 ) -> SignedPayment | UnsignedPayment:
     """The payment that a receipt shows to count, with its `payer` and its `key`.
 
-    One from before the cut-over has None for a payer, and may count at an earlier copy (rule E4).
+    An unsigned one has None for a payer, and may count at an earlier copy (rule E4).
     Raises `Unproven` also for a true receipt of a plain transaction, of a cancellation, or of a
     payment that was ordered after its deadline. So it does for a sealed payment, unless the receipt
     has its disclosure or `view_keys` open it, and for one that is broken for the party of those keys.

@@ -1,4 +1,4 @@
-"""The unsigned payments from before the cut-over: their form (rule E1), validity (E2) and copies (E3)."""
+"""The unsigned payments of early releases: their form (rule E1), validity (E2) and copies (E3)."""
 
 import struct
 from dataclasses import dataclass, field

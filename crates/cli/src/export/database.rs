@@ -275,7 +275,7 @@ pub fn with_remedy(error: anyhow::Error) -> anyhow::Error {
             .iter()
             .any(|it| text.contains(it)) =>
         {
-            "let the server speak TLS 1.3, with certificates of a kind that docs/export.md lists"
+            "let the server speak TLS 1.3, with certificates of a kind that docs/internals/export.md lists"
         }
         None if text.contains("channel binding") => {
             "channel_binding=require needs TLS, a SCRAM password, and a server's certificate that is signed \

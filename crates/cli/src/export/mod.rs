@@ -64,9 +64,9 @@ pub struct Args {
     /// Export only the payments with this topic
     #[arg(long)]
     topic: Option<String>,
-    /// Let the new table of a topic begin before the cut-over, with payments that have no payer
+    /// Let the new table of a topic begin among the unsigned payments of releases before 0.3.0
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See
+    // entry in another's name. Turn it on to read unsigned payments. See
     // journal/decisions/reading/reading-signed-payments.md.
     #[arg(long)]
     unsigned: bool,
@@ -79,7 +79,7 @@ pub struct Args {
     // journal/decisions/clients/exporting-once.md and journal/bugs/reading/followers-that-ended.md.
     #[arg(long)]
     follow: bool,
-    /// Where it keeps the progress of a long look back for earlier copies, which a restart would lose
+    /// Where it keeps the proofs of handovers, and the progress of a long read among unsigned payments
     /// [default: $XDG_STATE_HOME/tidelog, or ~/.local/state/tidelog]
     #[arg(long, env = "TIDELOG_STATE", value_name = "DIR")]
     state: Option<PathBuf>,
@@ -203,7 +203,7 @@ impl Export<'_> {
         let (first, position) = watch.over(self.table.open(connection)).await?;
         let from = position.next;
         self.has_opened = true;
-        // A table that has begun before the cut-over goes on across it.
+        // A table that has begun before the start of signing goes on across it.
         self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {
             STDERR.line(format_args!("exporting to {} from slot {from}", self.table.names.rows));
@@ -234,7 +234,7 @@ impl Export<'_> {
                 watch.patience.reset();
             }
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
-            // which before the cut-over has to look back for earlier copies of payments.
+            // which before the start of signing has to look back for earlier copies of payments.
             let near = rows.next..rows.next.plus(Validity::LONGEST.into());
             if !near.contains(&written.next) {
                 STDERR

@@ -21,19 +21,23 @@ pub fn summary(cluster: &Cluster, rows: &[Row]) -> String {
     let protocol = charter.terms().protocol.0;
     let mut text =
         format!("Epoch {}, protocol {protocol}, charter {}.", cluster.epoch(), charter.hash());
-    let mut releases = BTreeMap::<_, usize>::new();
+    let (mut protocols, mut releases) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
     for Status { newest_protocol, release, .. } in statuses {
-        *releases.entry((newest_protocol, release)).or_default() += 1;
+        *protocols.entry(newest_protocol).or_default() += 1;
+        *releases.entry(release.as_str()).or_default() += 1;
     }
-    for ((newest, release), count) in releases {
-        // Peers do not tell each other the release's name.
-        let release =
-            if release.is_empty() { "A release".into() } else { format!("Release {release}") };
-        text += &format!(
-            "\n{} that speaks up to protocol {newest} runs at {count} of {}.",
-            shortened(&release),
-            rows.len()
-        );
+    let nodes = rows.len();
+    for (newest, count) in protocols {
+        text += &format!("\nProtocol {newest} is the newest that {count} of {nodes} nodes speak.");
+    }
+    // Peers do not tell each other the release's name.
+    let unnamed = releases.remove("");
+    for (release, count) in releases {
+        text += &format!("\nRelease {} runs at {count} of {nodes}.", shortened(release));
+    }
+    if let Some(count) = unnamed {
+        text +=
+            &format!(" The release of {count} is unknown, since only a direct answer names it.");
     }
     text
 }

@@ -107,10 +107,15 @@ pub async fn run(Args { mut access }: Args) -> Result<()> {
     }
 
     let asks_all = answers.len() > 1;
-    let shards = rows.split_off(without_shards);
+    let mut shards = rows.split_off(without_shards);
+    if witness.is_none() {
+        // Nothing is known of the nodes that were not asked, so no row may say to call their firms.
+        rows.retain(|row| answers.iter().any(|(id, _)| *id == row.id));
+        shards.clear();
+    }
     let leavers =
         if asks_all { epochs::ask_leavers(&access, &cluster, &rows).await } else { Vec::new() };
-    let agree = cluster.present_mirrors().agree().filter(|_| access.node.is_none());
+    let agree = mirrors.agree().filter(|_| access.node.is_none() && witness.is_some());
     print(&access, &cluster, &rows, &[shards, leavers].concat(), agree)?;
     match total_failure(answers) {
         Some(error) => Err(with_remedy(error)),

@@ -44,9 +44,10 @@ pub async fn require(
     let more = answers.filter(|it| ready(it.as_ref().is_ok_and(is_working))).take(missing);
     ensure!(
         more.count().await == missing || is_proven().await,
-        "there seems to be no quorum: too few validators confirm one first-hand, and nothing was \
-         ordered in {BARRIER_TIME:?}\n\
-         remedy: do not rely on the rows above, and ask the operators of the others"
+        "no quorum is proven: too few validators confirm one first-hand, and this command could have \
+         nothing ordered in {BARRIER_TIME:?}\n\
+         remedy: if the validator that you have asked does not vote, mend that one, since the others \
+         may be well. Otherwise do not rely on the rows above, and ask the operators of the others"
     );
     Ok(())
 }

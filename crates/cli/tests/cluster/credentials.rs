@@ -51,6 +51,14 @@ fn a_token_for_nobody_and_flags_that_name_two_validators_are_refused() {
     assert!(refusal.contains("which validator the token is for"));
 }
 
+#[test]
+fn an_empty_file_of_a_token_is_named_as_the_cause() {
+    let cluster = locked();
+    fs::write(cluster.path("token"), "\n").unwrap();
+    let refusal = cluster.refusal(&[&["read", "--via", "0"][..], &TOKEN].concat());
+    assert!(refusal.contains("the file of the token is empty"), "{refusal}");
+}
+
 fn port_of(hosts: &[&str]) -> CertificateParams {
     let mut params =
         CertificateParams::new(Vec::from_iter(hosts.iter().map(|&it| it.into()))).unwrap();

@@ -239,3 +239,21 @@ fn a_new_name_takes_a_reload_and_no_restart() {
     cluster.signal(0, Signal::HUP);
     until("it is used", || cluster.has_metric(0, &acme_metric("heard")));
 }
+
+#[test]
+fn status_claims_nothing_that_the_one_node_it_asks_has_not_told_it() {
+    let mut cluster = with_acme();
+    cluster.start_all();
+    let status = |cluster: &Cluster| {
+        String::from_utf8(cluster.run(&["status", "--via", "0"], b"").stdout).unwrap()
+    };
+    let releases = format!(
+        "that 4 of 4 nodes speak.\nRelease {} runs at 1 of 4. The release of 3 is unknown",
+        env!("CARGO_PKG_VERSION")
+    );
+    until("it has heard all its peers", || status(&cluster).contains(&releases));
+
+    cluster.kill(0);
+    let table = status(&cluster);
+    assert!(table.contains("node-0  unreachable") && !table.contains("Dana"), "{table}");
+}

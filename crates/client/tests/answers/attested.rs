@@ -170,7 +170,7 @@ async fn all_mirrors_together_cannot_hide_an_unsigned_payment() {
     let log = Arc::new(SignedLog::new());
     let hiding = || hiding_unsigned(&log);
     let (client, _) = client(&log, [hiding(), hiding(), hiding()], Options::default());
-    assert!(matches!(read_with(&client, Select::default()).await.1, Some(Error::BeforeCutOver)));
+    assert!(matches!(read_with(&client, Select::default()).await.1, Some(Error::BeforeSigning)));
     let (data, error) = read_with(&client, Select { unsigned: true, ..Select::default() }).await;
     assert!(error.is_none(), "{error:?}");
     assert_eq!(data, ["old", "1000", "1000"]);

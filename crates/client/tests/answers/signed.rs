@@ -92,7 +92,7 @@ async fn a_signed_read_that_begins_before_the_cut_over_is_refused() {
     for topic in [None, Some(TOPIC), Some("nobody's")] {
         for from in 0..CUT_OVER {
             let refused = read(&honest(), select(from, topic, false)).await;
-            assert!(matches!(refused, Err(Error::BeforeCutOver)), "{refused:?}");
+            assert!(matches!(refused, Err(Error::BeforeSigning)), "{refused:?}");
         }
     }
 }
@@ -106,7 +106,7 @@ async fn a_payment_of_an_account_that_the_file_does_not_list_ends_the_read() {
     }
 }
 
-/// The proof of `slot` in a page that begins at the cut-over.
+/// The proof of `slot` in a page that begins at the start of signing.
 fn proof(page: &mut api::Page, slot: usize) -> &mut api::SlotProof {
     page.slots[slot - CUT_OVER as usize].proof.as_mut().unwrap()
 }
@@ -142,7 +142,9 @@ async fn in_the_whole_log_a_validator_cannot_forge_repeat_hide_or_void_a_payment
         ("a replay counts", |page| mark(page, REPLAYED)),
         ("the batch is stale", |page| drop(link(page).marks.pop())),
         ("the slot is left out", |page| drop(page.slots.remove(PAID - CUT_OVER as usize))),
-        ("the cut-over is later", |page| link(page).block.as_mut().unwrap().accounts_root = None),
+        ("the start of signing is later", |page| {
+            link(page).block.as_mut().unwrap().accounts_root = None
+        }),
         ("the mark is another's", |page| link(page).marks[1].account = 1),
         ("the header is another's", |page| {
             let part = &mut proof(page, PAID).header.as_mut().unwrap().part;

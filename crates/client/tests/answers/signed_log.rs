@@ -1,4 +1,4 @@
-//! A log that crosses the cut-over, with true proofs of all that is in it.
+//! A log that crosses the start of signing, with true proofs of all that is in it.
 
 use std::sync::{Arc, LazyLock};
 
@@ -90,7 +90,7 @@ impl SignedLog {
         let paid =
             signed(0, after(&acme), &[invoice.clone(), cancellation, other, old("in a chain")]);
         let blocks = [
-            // A signed batch with no takeover before it is stale, and begins no cut-over.
+            // A signed batch with no takeover before it is stale, and does not start signing.
             vec![
                 signed(0, Digest::ZERO, &[old("late"), old("early")]),
                 plain(&[old("early"), "plain".into(), old("early"), invoice.clone()]),

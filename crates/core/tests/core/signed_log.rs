@@ -52,7 +52,7 @@ impl SignedLog {
         Self { committee, secrets, keys, blocks, batches: Vec::new() }
     }
 
-    /// Slots of every kind, across a cut-over. Each plain or signed batch has the same three transactions,
+    /// Slots of every kind, across the start of signing. Each plain or signed batch has the same three transactions,
     /// so that only the kind of its slot decides which of them count.
     pub fn of_every_kind() -> Self {
         let mut log = Self::empty(Protocol::UNSIGNED);

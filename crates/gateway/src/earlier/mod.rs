@@ -5,7 +5,7 @@
 //!
 //! 1. [`Earlier::open`] lists its keys, and marks it so that its own release refuses it.
 //! 2. [`Import::search`] looks in the log for the payments that were still pending, and for any that the
-//!    folder lacks. That is final only up to a slot beyond the cut-over, after which no unsigned payment can count.
+//!    folder lacks. That is final only up to a slot beyond the start of signing, after which no unsigned payment can count.
 //!
 //! Those that never counted are paid through the chain, under their keys, when they are retried.
 //! None is paid unasked, since the outbox may be a backup whose original has cancelled them.

@@ -87,7 +87,7 @@ impl Found {
         matches
     }
 
-    /// Whether any of the slots is before the cut-over.
+    /// Whether any of the slots is before the start of signing.
     pub fn has_legacy(&self) -> bool {
         self.slots.iter().any(|it| it.kind.is_legacy())
     }

@@ -15,7 +15,7 @@ use crate::signing::{Writer, block_on};
 
 /// Only turns a test that hangs into one that ends.
 const MOST_ROUNDS: u32 = 20_000;
-/// So many that exporters are killed again and again before they have reached the cut-over.
+/// So many that exporters are killed again and again before they have reached the start of signing.
 const UNSIGNED_ROUNDS: u32 = 2000;
 
 /// Pays through validator 1 and submits at validator 2, on a thread of its own.

@@ -107,7 +107,7 @@ fn assert_rows(postgres: &Postgres, table: &str, expected: &[String]) {
 fn each_payment_has_one_row_whenever_exporters_the_server_and_validators_are_killed() {
     let (history, last_unsigned) = load::unsigned_history();
     let (mut cluster, mut unsigned_kills) = (history.running(), 0);
-    // However fast the exporters are, this many kills fall on each side of the cut-over.
+    // However fast the exporters are, this many kills fall on each side of the start of signing.
     while unsigned_kills < KILLS {
         unsigned_kills += export_under_kills(&mut cluster, last_unsigned, unsigned_kills, None);
     }

@@ -190,7 +190,7 @@ async fn a_backup_whose_original_could_only_cancel_pays_none_of_its_keys() {
         pending.push(&(kind_of_stamped, vec![sent.bytes()])).unwrap();
         pending.sync().unwrap();
         drop(pending);
-        // Slots that pass after the cut-over cannot have made it expire.
+        // Slots that pass after the start of signing cannot have made it expire.
         (0..=20).for_each(|it| _ = cluster.submit(0, &format!("filler {it}")));
 
         for _start in 0..2 {

@@ -36,7 +36,7 @@ const MOST_BYTES: usize = 8 << 20;
 const MOST_SLOTS: u64 = 100_000;
 /// A rare topic could fill none of those for minutes.
 const LONGEST_SEARCH: Duration = Duration::from_secs(2);
-const BEFORE_CUT_OVER: &str = "the read begins before the cut-over to signed payments; add \
+const BEFORE_SIGNING: &str = "the read begins before the first signed payment; add \
     `unsigned=true` to get the unsigned payments there too, which name no payer";
 
 #[derive(Deserialize, IntoParams)]
@@ -67,10 +67,10 @@ pub struct Range {
     /// percent-encoded. The empty topic stands for payments that have none.
     #[param(nullable = false)]
     topic: Option<String>,
-    /// Whether `entries` of a topic may come from before the cut-over, where they are every copy of its
+    /// Whether `entries` of a topic may come from before the start of signing, where they are every copy of its
     /// unsigned payments. Without this, such a read gets 400.
     // Gains the history of a cluster that an earlier release founded. Off because any member can make such an
-    // entry in another's name. Turn it on to read across the cut-over. See
+    // entry in another's name. Turn it on to read unsigned payments. See
     // journal/decisions/reading/reading-signed-payments.md.
     #[param(nullable = false)]
     unsigned: Option<bool>,
@@ -135,7 +135,7 @@ pub async fn read(
     let mut next = read_stream.next().await?;
     while let Some((page, charge)) = next {
         if page.before_cut_over && !unsigned {
-            return Err(Rejection::Invalid(BEFORE_CUT_OVER.into()));
+            return Err(Rejection::Invalid(BEFORE_SIGNING.into()));
         }
         charges.push(charge);
         let verifier = services.epochs.verifier();

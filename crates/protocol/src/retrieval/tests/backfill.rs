@@ -153,7 +153,10 @@ fn a_block_with_false_marks_or_a_false_table_of_accounts_is_refused() {
         ("a mark has no slot", [&marked(&[(0, before), (2, before)]), &first]),
         ("the table is empty", [&with_table(Accounts::default(), &second), &first]),
         ("the table is a later one", [&with_table(third.accounts.clone(), &second), &first]),
-        ("a table precedes the cut-over", [&second, &with_table(second.accounts.clone(), &first)]),
+        (
+            "a table precedes the start of signing",
+            [&second, &with_table(second.accounts.clone(), &first)],
+        ),
     ] {
         assert!(matches!(answer(blocks), Check::Failed), "it is taken though {lie}");
     }
