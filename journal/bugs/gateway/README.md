@@ -105,6 +105,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One new key in a full outbox failed the requests before it](a-group-failed-as-a-whole.md)
 - [One payment that was too large for a proxy held up all others](one-payment-held-up-all-others.md)
 - [One pending payment filled the outbox, and a full one called itself ready](pending-fills-the-outbox.md)
+- [One stream's group took the room that is kept for modest applications](one-group-took-the-reserve.md)
 - [Questions about keys took a gateway to gigabytes](look-ups-held-whole-batches.md)
 - [Raising the retention changed a folder's receipts](raise-changed-receipts.md)
 - [Receipts changed after `batches/` was deleted](receipt-changed-after-lost-batches.md)
@@ -118,6 +119,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Two cleared copies of a converted outbox both paid](two-cleared-copies.md)
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)
+- [Two wrong clocks before the cut-over paid a key twice](two-wrong-clocks-before-the-cut-over.md)
 - [`submit` passed over the gateway that it was given](submit-passed-over-a-named-gateway.md)
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)
 - [`tidelog dev` refused payments after an upgrade](dev-after-an-upgrade.md)

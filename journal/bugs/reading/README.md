@@ -29,6 +29,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
+- [A statement that is made offline cannot name the founders' mirrors across the first handover (open)](offline-statement-across-the-first-handover.md)
 - [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
 - [A true statement stopped verifying when its mirrors were replaced](statement-needed-its-mirrors.md)
 - [A validator that had not caught up said that the log ends early](answers-before-catching-up.md)

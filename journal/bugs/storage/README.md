@@ -29,6 +29,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A peer passed on a cue that was old, or incomplete](cue-heard-from-a-peer.md)
 - [A proxy's page passed for the bucket's answer](a-proxys-page-passed-for-the-bucket.md)
 - [A rebuild hid one loss and caused another](a-rebuild-that-hid-losses.md)
+- [A restart forgot damage that was already found](a-restart-forgot-found-damage.md)
 - [A restored archive served its slots up to a hundred times slower](repairs-in-overlapping-packs.md)
 - [A saved batch that was read as garbage was saved again by a retry](garbage-in-the-retry-cache.md)
 - [A slow archive stopped the download, and nothing said why](slow-archive-in-silence.md)
