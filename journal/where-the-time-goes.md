@@ -225,6 +225,24 @@ So the miss is the six seconds after the lies begin. The leader was a liar, and 
 
 Written before the run. Shards have [their mends](decisions/reading/shards-at-2-kb.md), and a large firm's lanes now take turns. Do both hold at 128, in the whole of `iso-128` and `drop-128`? The gateways are traced too this time, since the last run could only infer why some batches wait. What is found can still change the release, whose own figures need a last run on the same 203 machines.
 
+### The answer, for the product of b889f24e
+
+These are one run each. The machines were noisier again: other tenants took 9 to 12% of the median one's processors, and up to 87%. No answer was wrong.
+
+| | `iso-128`, 15 to 90 s | `drop-128`, 40 to 89 s |
+| --- | --- | --- |
+| **until saved** | **1,384 / 8,256** | 888 on average, and a p99 of 2,655 from 10 s on |
+| first offer until half of the machines have voted | 299 / 766 | 219 / 289 |
+| first offer until half of the machines have the block | 1,030 / 2,534 | 693 / 964 |
+| the block until two mirrors have its contents | 891 / 2,505 | 3,706 / 6,195 |
+| the payee's p99 | 12,031 | 10,239 |
+
+- **The shards' mends hold.** The second mirror is 0.9 s behind at the median, where it was 7.6 s.
+- **The tail of `iso-128` is five firms, and it follows their own machines.** Each was 7 to 11 s behind exactly while its gateway's machine lost 40 to 78% of its processors. A gateway shares that machine and its tunnel with a validator. The other 35 firms had a p99 of 1.6 to 3.3 s.
+- **In the drop, firms whose own links fall still wait 3 to 6 s.** Two other firms waited as long before any link fell, while their machines lost 60%.
+- **Mirrors without shards need quiet machines here.** One lost 60% of its processors and fell 73 s behind. The second lost 13% and took 450 to 700 Mbps, which is about what its tunnel carries, for a log that needs 530.
+- **`peak-128`, cut to 75 s, has no verdict,** since we did not fetch one machine's record before the next run. By the other records, the step to 300,000 a second had a median of 1.4 s for two seconds, and then 0.8 to 0.9 s. The p99 of each two seconds was 1.0 to 4.0 s.
+
 ## What stands in the way
 
 No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
