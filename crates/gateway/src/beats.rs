@@ -13,6 +13,8 @@ use crate::driver::Handle;
 
 /// Each proof can take a barrier, whose slot every node keeps for good.
 const INTERVAL: Duration = Duration::from_secs(5);
+/// The driver's state changes with each group of payments, so to watch it would wake this task as often.
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Tells `driver` of recent beats whenever it waits for them.
 pub async fn supply(driver: &Handle, client: &Client) -> Infallible {
@@ -25,7 +27,9 @@ pub async fn supply(driver: &Handle, client: &Client) -> Infallible {
 }
 
 async fn supply_one(driver: &Handle, client: &Client) -> Result<(), Refusal> {
-    driver.wait_for(|it| it.awaits_beats).await?;
+    while !driver.condition().map_err(Refusal::Halted)?.awaits_beats {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
     let head = client.chains().fetch_order(client.fresh_head().await?).await?;
     driver.note_beat(head.block.beat()).await
 }

@@ -178,7 +178,7 @@ impl Session {
             let (pause, has_room) = (due.saturating_sub(self.now()), !self.rounds.is_full());
             tokio::select! {
                 biased;
-                effects = self.rounds.next() => {
+                effects = self.rounds.next(), if self.rounds.is_worth_waking_for() => {
                     self.apply(effects?, report);
                     continue;
                 }
