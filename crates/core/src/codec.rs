@@ -21,12 +21,12 @@ pub enum DecodeError {
     LeftOver(usize),
 }
 
-/// The wire and disk form of `value`.
+/// The wire and disk form of `value`. It is measured first, so that no buffer grows and it is copied only once.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect(KNOWN_LENGTHS).into()
+    encode_behind(0, value).into()
 }
 
-/// The same behind so many `zeros`, in which the caller can put a head. A large value is copied only once.
+/// The same behind so many `zeros`, in which the caller can put a head.
 pub fn encode_behind<T: Serialize + ?Sized>(zeros: usize, value: &T) -> Vec<u8> {
     let length = postcard::experimental::serialized_size(value).expect(KNOWN_LENGTHS);
     let mut bytes = Vec::with_capacity(zeros + length);

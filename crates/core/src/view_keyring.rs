@@ -156,8 +156,8 @@ pub struct PayerView<'a> {
     /// The payer's name, if it is no party.
     payer: Result<&'a Party, &'a str>,
     account: Account,
-    /// The payer's pair with each reader so far.
-    pairs: BTreeMap<&'a str, Arc<Pair>>,
+    /// The payer's pair with each reader so far, by that one's [`address`].
+    pairs: BTreeMap<usize, Arc<Pair>>,
 }
 
 impl<'a> PayerView<'a> {
@@ -174,7 +174,7 @@ impl<'a> PayerView<'a> {
         SealError::check(self.parties, envelope)?;
         let readers = self.parties.readers(payer, envelope.topics());
         readers.iter().for_each(|reader| _ = self.pair(reader));
-        let pair = |reader: &Party| &*self.pairs[&reader.name[..]];
+        let pair = |reader: &Party| &*self.pairs[&address(reader)];
         let batch = (&self.keyring.cluster, self.account, self.parties.changed_in());
         Sealed::write(batch, pair(payer), readers.into_iter().map(pair), envelope, bytes);
         Ok(())
@@ -206,9 +206,14 @@ impl<'a> PayerView<'a> {
     }
 
     fn pair(&mut self, reader: &'a Party) -> Option<&Pair> {
-        Some(match self.pairs.entry(&reader.name) {
+        Some(match self.pairs.entry(address(reader)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => new.insert(self.keyring.pair(self.payer.ok()?, reader)?),
         })
     }
+}
+
+/// Tells a party from the others of its list, for as long as that is borrowed. Names take far longer to compare.
+fn address(party: &Party) -> usize {
+    std::ptr::from_ref(party).addr()
 }
