@@ -1,9 +1,9 @@
 //! The validators' public keys, checked once, and what they can verify (rule F8).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use ed25519_dalek::VerifyingKey;
-
+use crate::signature::RememberingKey;
 use crate::{
     CommitteeError, Digest, Hasher, Member, Membership, PartyLists, Protocol, Rules, Signature,
     Sizes, Statement, Thresholds, ValidatorId, Verifier,
@@ -17,7 +17,7 @@ use crate::{Aggregate, Coin, CoinShare, Vote, bls::BlsKeys};
 pub struct Committee {
     membership: Membership,
     id: Digest,
-    keys: Vec<VerifyingKey>,
+    keys: Arc<[RememberingKey]>,
     pub(crate) sizes: Sizes,
     pub(crate) party_lists: PartyLists,
     /// The fingerprint of the payers and the parties, if there are any.
@@ -57,7 +57,7 @@ impl Committee {
         parties.check(payers)?;
         Ok(Self {
             id,
-            keys,
+            keys: keys.into_iter().map(RememberingKey::new).collect(),
             sizes: Sizes::of(thresholds.n),
             party_lists: PartyLists::of(parties.clone()),
             payers: (!payers.is_empty() || !parties.is_empty()).then(|| rules.payers_fingerprint()),
@@ -170,7 +170,7 @@ impl Verifier for Committee {
 
     fn verify(&self, signer: ValidatorId, statement: &Statement, signature: &Signature) -> bool {
         let key = self.keys.get(signer.index());
-        let is_signed = |message| key.is_some_and(|key| signature.is_by(key, &message));
+        let is_signed = |message| key.is_some_and(|key| key.has_signed(message, signature));
         // Acks from before the cluster had payers stay true, and no payer is named in what they cover.
         let (message, earlier) = (self.message(statement), self.message_without_payers(statement));
         is_signed(message) || (earlier != message && is_signed(earlier))

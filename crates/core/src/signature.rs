@@ -1,6 +1,7 @@
 //! Signatures, votes, coins and acks, as plain data.
 
 use std::num::NonZeroU64;
+use std::sync::Mutex;
 
 use ed25519_dalek::VerifyingKey;
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,33 @@ impl Signature {
     }
 }
 
+/// A validator's Ed25519 key, which remembers the last signature that it has found true. All receipts of a
+/// block hold the same acks, and checking those is nine tenths of checking a receipt at 128 validators.
+#[derive(Debug)]
+pub(crate) struct RememberingKey {
+    key: VerifyingKey,
+    last_true: Mutex<Option<([u8; 32], Signature)>>,
+}
+
+impl RememberingKey {
+    pub fn new(key: VerifyingKey) -> Self {
+        Self { key, last_true: Mutex::new(None) }
+    }
+
+    /// What [`Signature::is_by`] says. It never waits for another thread.
+    pub fn has_signed(&self, message: [u8; 32], signature: &Signature) -> bool {
+        let claim = Some((message, *signature));
+        if self.last_true.try_lock().is_ok_and(|last| *last == claim) {
+            return true;
+        }
+        let is_true = signature.is_by(&self.key, &message);
+        if is_true && let Ok(mut last) = self.last_true.try_lock() {
+            *last = claim;
+        }
+        is_true
+    }
+}
+
 /// The Ed25519 key in `bytes`, unless they are no point of the curve, or one for which anybody can sign.
 pub(crate) fn parse_key(bytes: &[u8; 32]) -> Option<VerifyingKey> {
     VerifyingKey::from_bytes(bytes).ok().filter(|key| !key.is_weak())
@@ -91,4 +119,30 @@ fn is_zero(epoch: &u64) -> bool {
 
 fn above_zero<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
     NonZeroU64::deserialize(deserializer).map(u64::from)
+}
+
+#[cfg(test)]
+mod tests {
+    use ed25519_dalek::{Signer, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn a_remembered_signature_vouches_for_no_other_claim() {
+        let secret = SigningKey::from_bytes(&[1; 32]);
+        let (key, signature) =
+            (RememberingKey::new(secret.verifying_key()), secret.sign(&[2; 32]).to_bytes());
+        let mut damaged = signature;
+        damaged[40] ^= 1;
+        let claims = [
+            ([0; 32], Signature::BLANK.0, false),
+            ([2; 32], signature, true),
+            ([3; 32], signature, false),
+            ([2; 32], damaged, false),
+            ([2; 32], signature, true),
+        ];
+        for (message, signature, is_true) in claims.into_iter().flat_map(|it| [it, it]) {
+            assert_eq!(key.has_signed(message, &Signature(signature)), is_true);
+        }
+    }
 }

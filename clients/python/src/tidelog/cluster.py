@@ -3,6 +3,7 @@
 import tomllib
 from base64 import b64decode
 from dataclasses import dataclass, field, replace
+from functools import lru_cache
 from os import PathLike
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
@@ -298,6 +299,8 @@ class Cluster:
             )
 
 
+# All receipts of a block hold the same acks.
+@lru_cache(maxsize=1024)
 def has_signed(key: bytes, message: bytes, signature: bytes) -> bool:
     try:
         VerifyKey(key).verify(message, signature)

@@ -5,6 +5,7 @@ fingerprint is linear in its symbols too, and those of many pages are one produc
 """
 
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 
@@ -46,10 +47,16 @@ class Fingerprinter:
 
 def prints_of(code: Code, data_rows: bytes) -> bytes:
     """The `prints` of the codeword whose first k rows, joined, are `data_rows`."""
-    coded = encode(code.n, code.k, data_rows, DEGREE)
-    return tree_root(split(coded, len(data_rows) // code.k))
+    return _prints(code.n, code.k, data_rows)
 
 
+# This and the weights are the same for all receipts of a batch.
+@lru_cache(maxsize=4)
+def _prints(n: int, k: int, data_rows: bytes) -> bytes:
+    return tree_root(split(encode(n, k, data_rows, DEGREE), len(data_rows) // k))
+
+
+@lru_cache(maxsize=8)
 def _weights(point: bytes, page_bytes: int) -> Symbols:
     """What each symbol of a page adds to the page's value at `point`, for each unit of it."""
     rows = [to_symbols(point, DEGREE)[None]]
