@@ -10,6 +10,7 @@ Each figure is of the commit and the machine that its page names. [Performance](
 | [The baseline for 0.2](baseline-0.2.md) | With gateways behind real links, all seven scenarios fail as a review said. Most of the time is lost to failover. |
 | [The baseline](baseline.md) | The plain design, measured before any tuning: safe, and too slow in every scenario. |
 | [The processor's costs against their floors](costs-against-their-floors.md) | A gateway passes 250,000 a second, and retrieval wakes less often. What still lies between four costs and their floors. |
+| [Processor time in the main job, and at each interface](costs-in-the-main-job.md) | At 128 validators, signatures alone cost a voter 121 ms a second and a gateway 3.6 µs a payment. Receipts of one block share the check of its acks. |
 | [What the bug fixes cost](costs-of-the-bug-fixes.md) | Superseded: what about 200 fixes cost between 77a5a8b and 190bdfcc. |
 | [Each feedback loop, switched off](each-loop-switched-off.md) | What each feedback loop gained by itself, mostly on kernel links, and the one loop that did harm. |
 | [What a payment costs a gateway](gateway-speed.md) | A payment takes 5.6 µs over gRPC and 92 µs over HTTP, and the chain's one thread is the limit. Half of the delay at 128 validators was one firm's backlog. |
