@@ -8,6 +8,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A hung disk used up the voters' wait for the time](a-hung-disk-used-up-the-wait-for-time.md)
 - [A late clock that kept stepping stopped all saving](a-stepping-late-clock-stopped-saving.md)
 - [A late correction of a clock was doubted for minutes, though peers knew better](late-correction-was-doubted-for-minutes.md)
+- [A leader that doubted its clock left its view alone](a-doubting-leader-left-its-view-alone.md)
 - [A needed clock that was seconds late paused saving in each minute](slightly-late-clock-paused-saving.md)
 - [A new cluster believed any clock at once](founded-on-wrong-clocks.md)
 - [A payment after a stall was backdated](a-payment-backdated-by-a-stall.md)

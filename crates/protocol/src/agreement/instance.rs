@@ -421,7 +421,11 @@ impl Instance {
                 let timestamp = match (self.leader(), cx.clock.believed()) {
                     (None, _) => Timestamp::NONE,
                     (Some(_), Some(timestamp)) => timestamp,
-                    (Some(_), None) => return self.leave_view(cx, true),
+                    (Some(_), None) => {
+                        // The others must enter this view to leave it, and no proposal takes them.
+                        self.send_new_view(cx, &everyone);
+                        return self.leave_view(cx, true);
+                    }
                 };
                 let Certified { tips: certified, certificates, unverified } =
                     lanes.certified(cx, &everyone, which);
@@ -479,6 +483,12 @@ impl Instance {
         self.current.resend = Backoff::new(cx.now(), RESEND_AFTER);
     }
 
+    fn send_new_view(&self, cx: &mut Context, to: &ValidatorSet) {
+        if let Some(new_view) = &self.state.new_view {
+            cx.send_to(to.clone(), self.message(ViewMessage::NewView(Box::new(new_view.clone()))));
+        }
+    }
+
     fn send_view_change(&self, cx: &mut Context, to: ValidatorSet) {
         if self.state.stopped {
             let (coin, lock) = (self.state.coin, self.state.lock.clone());
@@ -491,9 +501,7 @@ impl Instance {
     /// Sends again all that `to` may need of this view. An asynchronous view has no timeout, so a
     /// lost message would otherwise stall it for good (rule A10).
     pub fn resend(&self, cx: &mut Context, to: &ValidatorSet) {
-        if let Some(new_view) = &self.state.new_view {
-            cx.send_to(to.clone(), self.message(ViewMessage::NewView(Box::new(new_view.clone()))));
-        }
+        self.send_new_view(cx, to);
         if let Some(proposer) = &self.current.proposer {
             proposer.send_latest(cx, to, &self.state.new_view);
         }

@@ -165,6 +165,17 @@ fn all_clocks_can_be_far_ahead_for_an_hour_while_payments_get_the_true_time() {
     }
 }
 
+/// The leader of view 1 enters that view alone, since only it is sent the view changes.
+#[test]
+fn leaders_that_doubt_their_clocks_pass_the_lead_on_without_any_timeout() {
+    for seed in 0..4 {
+        let (mut cluster, gateway) = paying(seeded(4, seed));
+        set_clocks(&mut cluster, ALL, YEAR).run_for(MINUTE);
+        let waits = Vec::from_iter((1..=40).map(|key| pay(&mut cluster, gateway, key).0));
+        assert!(waits.iter().all(|it| *it < SECOND / 2), "{waits:?} with seed {seed}");
+    }
+}
+
 #[test]
 fn clocks_that_never_stop_leaping_do_not_stop_payments_while_their_validators_run() {
     let (mut cluster, gateway) = paying(Shape::of(4));
