@@ -25,6 +25,11 @@ def test_a_payee_reads_from_the_mirrors_and_checks_whole_batches_if_too_few_atte
     with pytest.warns(UserWarning, match="whole batches.*mirror-6 is missing"):
         assert first(signers=["mirror-5", 6]).key == "invoice"
 
+    # No page comes from so far ahead, so there is no batch to fall back on.
+    waiting = Client(created.cluster, signers=[6], timeout=8).entries(10**9, topic="bob")
+    with pytest.raises(TimeoutError, match="attest.*mirror-6"):
+        next(waiting)
+
 
 def test_a_choice_that_cannot_work_is_refused_at_once(created):
     for choice, why in [

@@ -592,6 +592,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
             "have the missing mirrors started and let this client read there, or name other --signers"
         }
         Error::BeforeSigning => "add --unsigned to get those too, which name no payer",
+        Error::Unserved(_) => {
+            "have a mirror started that has these slots, and let this client read there"
+        }
         Error::LacksViewKey { .. } => {
             "get that party's whole view.keys, or name each of its files with --view-keys"
         }

@@ -7,10 +7,11 @@
 //! All reads of a client share this. A gateway begins a read for each request of an application, and
 //! each would otherwise wait for the signers anew.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::Slot;
+use tidelog_core::{NodeId, Slot};
 use tokio::time::Instant;
 
 /// A fallback that no read has used for this long is forgotten.
@@ -32,11 +33,19 @@ pub(crate) struct Fallbacks {
     resting: Option<(Instant, String)>,
 }
 
+/// Why too few signers attest.
+pub(crate) struct Shortage {
+    pub why: String,
+    /// The signers whose requests fail.
+    pub failing: BTreeSet<NodeId>,
+}
+
 struct Fallback {
     /// The first slot that lacked attestations, and the furthest that a read has needed since.
     first: Slot,
     next: Slot,
-    why: String,
+    /// The newest reason, with all failing signers of which it has warned.
+    shortage: Shortage,
     used_at: Instant,
     probe_at: Instant,
     /// `None` while its reads have all that their source has.
@@ -50,6 +59,12 @@ struct Trial {
     waited: Duration,
 }
 
+impl Shortage {
+    fn warn(&self) {
+        tracing::warn!(why = %self.why, "too few signers attest, so reads by topic download and check whole batches until they do");
+    }
+}
+
 impl Fallback {
     fn is_used(&self) -> bool {
         self.used_at.elapsed() < UNUSED
@@ -58,12 +73,19 @@ impl Fallback {
 
 impl Fallbacks {
     /// Reads fall back from slot `first` on, for this reason.
-    pub fn begin(&mut self, first: Slot, why: String) {
+    pub fn begin(&mut self, first: Slot, shortage: Shortage) {
         self.open.retain(Fallback::is_used);
         if self.at(first).is_none() {
-            tracing::warn!(%why, "too few signers attest, so reads by topic download and check whole batches until they do");
+            shortage.warn();
             let (used_at, probe_at) = (Instant::now(), Instant::now() + PROBE_EVERY);
-            self.open.push(Fallback { first, next: first, why, used_at, probe_at, trial: None });
+            self.open.push(Fallback {
+                first,
+                next: first,
+                shortage,
+                used_at,
+                probe_at,
+                trial: None,
+            });
         }
     }
 
@@ -86,6 +108,16 @@ impl Fallbacks {
                 "enough signers attest again, so reads by topic take only their payments"
             );
         }
+    }
+
+    /// Too few signers still attest to `slot`. Others may be missing than when its fallback began.
+    pub fn handle_unattested(&mut self, slot: Slot, mut shortage: Shortage) {
+        let Some(fallback) = self.at(slot) else { return };
+        if !shortage.failing.is_subset(&fallback.shortage.failing) {
+            shortage.warn();
+        }
+        shortage.failing.append(&mut fallback.shortage.failing);
+        fallback.shortage = shortage;
     }
 
     /// A read has `waited` so long for these whole `slots`, of a log that is said to have `length`.
@@ -123,7 +155,7 @@ impl Fallbacks {
 
     /// Why a read by topic downloads whole batches, if one has lately.
     pub fn reason(&self) -> Option<String> {
-        self.open.iter().find(|it| it.is_used()).map(|it| it.why.clone())
+        self.open.iter().find(|it| it.is_used()).map(|it| it.shortage.why.clone())
     }
 
     /// Why no read may fall back now, if none may.
@@ -145,11 +177,15 @@ impl Fallbacks {
 mod tests {
     use super::*;
 
+    fn because(why: &str) -> Shortage {
+        Shortage { why: why.into(), failing: BTreeSet::new() }
+    }
+
     /// Whether a read still falls back after 10 s, in which it gets so many `slots` a second of a log that
     /// gains 100. It waits for them during the `busy` part of each second.
     async fn goes_on(slots: u64, busy: f64) -> bool {
         let mut fallbacks = Fallbacks::default();
-        fallbacks.begin(Slot(0), "two are down".into());
+        fallbacks.begin(Slot(0), because("two are down"));
         for second in 0..10 {
             tokio::time::advance(Duration::from_secs(1)).await;
             let page = Slot(second * slots)..Slot((second + 1) * slots);
@@ -168,7 +204,7 @@ mod tests {
     #[test]
     fn old_slots_without_attestations_make_no_read_of_new_ones_fall_back() {
         let mut fallbacks = Fallbacks::default();
-        fallbacks.begin(Slot(10), "two began later".into());
+        fallbacks.begin(Slot(10), because("two began later"));
         fallbacks.handle_page(Slot(10)..Slot(20), Slot(1000), Duration::ZERO);
         fallbacks.handle_attested(Slot(999));
         assert_eq!(

@@ -233,8 +233,8 @@ impl Reader {
                 biased;
                 page = self.receive() => page.map_err(|error| vetting.blame(error)),
                 failure = vetting.failure(follows, may_fall_back) => {
-                    let why = failure?;
-                    fallbacks(&self.validators, |it| it.begin(self.next, why));
+                    let shortage = failure?;
+                    fallbacks(&self.validators, |it| it.begin(self.next, shortage));
                     // An epoch without signers may have begun, which only the caller notices.
                     tokio::task::yield_now().await;
                     continue;
@@ -283,7 +283,8 @@ impl Reader {
         None
     }
 
-    /// Ends the fallback if `slot` can soon be read with attestations. That goes on though this read ends.
+    /// Ends the fallback if `slot` can soon be read with attestations, and else renews its reason.
+    /// That goes on though this read ends.
     fn probe_signers(&self, slot: Slot) {
         let (topic, first) = (self.scope.topic.clone(), self.scope.first);
         let scope = Scope {
@@ -295,13 +296,20 @@ impl Reader {
         };
         let read = Read { from: Position { slot, index: 0 }, follow: true, ..Read::default() };
         let mut probe = Self::new(self.validators.beside_pages(), read, scope);
-        tokio::spawn(timeout(PROBE_TIMEOUT, async move {
-            while let Some(Ok(page)) = probe.next().await {
-                if page.next > slot {
-                    fallbacks(&probe.validators, |it| it.handle_attested(slot));
+        tokio::spawn(async move {
+            let read = async {
+                while let Some(Ok(page)) = probe.next().await {
+                    if page.next > slot {
+                        fallbacks(&probe.validators, |it| it.handle_attested(slot));
+                    }
                 }
+            };
+            if timeout(PROBE_TIMEOUT, read).await.is_err()
+                && let Some(shortage) = probe.vetting.as_ref().and_then(|it| it.shortage_of_page())
+            {
+                fallbacks(&probe.validators, |it| it.handle_unattested(slot, shortage));
             }
-        }));
+        });
     }
 
     async fn receive(&mut self) -> Result<Option<Page>, Error> {

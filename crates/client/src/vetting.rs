@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::Error;
 use crate::attestations::{FromSigner, Received, Subscription};
 use crate::chains::{Chains, JudgedBatch};
+use crate::fallbacks::Shortage;
 use crate::findings::SharedFindings;
 use crate::members::numbered;
 use crate::unserved::cause;
@@ -212,7 +213,7 @@ impl Vetting {
     /// Ends once the signers cannot serve the read: with why it is to download whole batches, if it
     /// `may_fall_back`, or else with its error. One that `follows` outlasts signers that are down or
     /// late, and raises an alert meanwhile. Cancelling this loses nothing.
-    pub async fn failure(&self, follows: bool, may_fall_back: bool) -> Result<String, Error> {
+    pub async fn failure(&self, follows: bool, may_fall_back: bool) -> Result<Shortage, Error> {
         let mut findings = self.findings.subscribe();
         loop {
             self.review()?;
@@ -224,7 +225,7 @@ impl Vetting {
             let mut are_down = left < self.signers.agree();
             if may_fall_back && self.findings.borrow().allow_a_fallback() {
                 if self.is_held_for(PATIENCE) || (are_down && is_held) {
-                    return Ok(self.explain_wait());
+                    return Ok(self.shortage());
                 }
                 // While any signer is left, the next slot can be read whole.
                 are_down = left == 0;
@@ -244,6 +245,19 @@ impl Vetting {
             *self.alert.lock() = alert;
             let _ = timeout(TICK, findings.changed()).await;
         }
+    }
+
+    /// Why the page that it holds is not attested, if it holds one.
+    pub fn shortage_of_page(&self) -> Option<Shortage> {
+        let is_held = self.held.lock().is_some();
+        is_held.then(|| self.shortage())
+    }
+
+    fn shortage(&self) -> Shortage {
+        let (why, received) = (self.explain_wait(), self.received.borrow());
+        let signers = self.signers.iter().zip(&received.signers);
+        let failing = signers.filter(|(_, from)| from.failure().is_some()).map(|(it, _)| it.id);
+        Shortage { why, failing: failing.collect() }
     }
 
     /// What to say of a read that has ended with `error`. Its sources are not to blame for a page that was held.

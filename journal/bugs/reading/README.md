@@ -11,6 +11,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway stopped reading when its only mirror had dropped the last slot read](only-mirror-dropped-the-last-slot.md)
 - [A large receipt never arrived on a thin link](large-receipts-on-a-thin-link.md)
 - [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
+- [A fallback kept its first reason](a-fallback-kept-its-first-reason.md)
 - [A late task split honest validators on a clean batch](late-task-splits-validators.md)
 - [A liar that trickled a receipt could hold a client for ever](liar-that-trickles.md)
 - [A limited read pointed past a slot that it had cut short](limited-read-skipped-the-rest-of-a-slot.md)

@@ -322,6 +322,27 @@ async fn a_follower_says_whom_it_waits_for_and_goes_on_when_a_second_mirror_atte
 }
 
 #[tokio::test]
+async fn a_follower_that_checks_whole_batches_names_the_mirrors_that_are_missing_now() {
+    let (log, has_changed) = (honest_log(2), Arc::new(AtomicBool::new(false)));
+    let up_while = |is_changed: bool| -> Conduct {
+        let (honest, switch) = (reporting(&truth(&log)), has_changed.clone());
+        Box::new(move |id, request| match switch.load(Relaxed) == is_changed {
+            true => honest(id, request),
+            false => dead()(id, request),
+        })
+    };
+    let (client, _) = client(&log, [up_while(false), up_while(true), dead()], Options::default());
+    let mut reader =
+        client.entries(Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() });
+    for missing in ["mirror-5 is missing (it is down)", "mirror-4 is missing (it is down)"] {
+        while !client.alerts().reading_whole.is_some_and(|why| why.contains(missing)) {
+            drop(tokio::time::timeout(Duration::from_millis(100), reader.next()).await);
+        }
+        has_changed.store(true, Relaxed);
+    }
+}
+
+#[tokio::test]
 async fn the_search_of_an_old_outbox_takes_no_mirrors_word() {
     let log = Arc::new(SignedLog::new());
     let hiding = || hiding_unsigned(&log);

@@ -4,11 +4,12 @@ use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_api::{self as api, Page, ReadRequest, SubmitRequest, SubmitResponse};
-use tidelog_core::{AttestedStream, Batch, Claim, Slot, TopicIndex, TopicProof};
+use tidelog_core::{AttestedStream, Batch, Claim, Slot, Timestamp, TopicIndex, TopicProof};
 use tidelog_node::Hooks;
 use tidelog_node::config::{MirrorKey, read_secret};
 use tidelog_node::port::{AttestingKey, Tamper};
@@ -209,13 +210,21 @@ fn a_payee_outlasts_one_dead_mirror_and_checks_whole_batches_while_two_are_dead(
     assert_reads(&cluster, &["--mirror", "mirror-4"], &["1", "2"]);
 
     cluster.kill(5);
+    let now = || Timestamp::at(SystemTime::UNIX_EPOCH.elapsed().unwrap());
+    let began = now();
     payer.extend(&[payment("three", TOPIC, "3")]);
     let names_both =
         |said: &str| said.contains("mirror-4 is missing") && said.contains("mirror-5 is missing");
     let said = assert_reads(&cluster, &[], &["1", "2", "3"]);
     assert!(names_both(&said) && said.contains("check whole batches"), "{said}");
     assert!(lines.next().unwrap().ends_with("@payer-0/three 3"));
-    assert!(names_both(&fs::read_to_string(cluster.path("follower.log")).unwrap()));
+    until("the follower says why it checks whole batches", || {
+        names_both(&fs::read_to_string(cluster.path("follower.log")).unwrap())
+    });
+    // A statement's file must carry attestations, so it cannot fall back.
+    let period = [format!("--since={began}"), format!("--until={}", now())];
+    let said = cluster.refusal(&["statement", "--topic", TOPIC, &period[0], &period[1]]);
+    assert!(names_both(&said) && said.contains("remedy: have the missing mirrors"), "{said}");
     let one_signer = ["--signers", "mirror-5,mirror-6", "--agree", "1"];
     assert!(!assert_reads(&cluster, &one_signer, &["1", "2", "3"]).contains("whole batches"));
 
@@ -237,6 +246,7 @@ fn a_payee_outlasts_one_dead_mirror_and_checks_whole_batches_while_two_are_dead(
     (4..7).filter(|it| *it != 5).for_each(|mirror| cluster.kill(mirror));
     let (data, succeeds, said) = read(&cluster, &[]);
     assert!(data.is_empty() && !succeeds && said.contains("no mirror serves"), "{said}");
+    assert!(said.contains("remedy: have a mirror started"), "{said}");
 }
 
 #[test]
