@@ -89,21 +89,27 @@ fn seat_newcomers(cluster: &mut Cluster, may_go: fn(&Host) -> bool) {
     if stayers.len() <= f {
         return;
     }
-    // A seat has one machine here. Its leaver cannot hand on while the log stands for want of its newcomer.
+    // A seat has one machine here, and its leaver cannot hand on while the log stands for want of its
+    // newcomer. The liars then vote truly in its place, and fall silent once the leaver has gone.
     let stands = |it: &&Host| it.summary().is_some_and(|it| it.stalled > Duration::from_secs(60));
     let is_needed = stayers.len() < cluster.verifier().thresholds().q && stayers.iter().all(stands);
+    let liars = Vec::from_iter(cluster.world.shape.liars.iter().map(|it| it.0));
     for host in 0..cluster.world.hosts.len() as u16 {
         let it = &cluster.world.hosts[usize::from(host)];
-        if epoch.verifier.thresholds().contains(it.id)
-            && has_left(cluster, host)
-            && (is_needed || may_go(it))
-        {
-            if !may_go(it) {
-                cluster.world.audit.chains.note("leaver-cut-short");
-            }
+        if !epoch.verifier.thresholds().contains(it.id) || !has_left(cluster, host) {
+            continue;
+        }
+        if may_go(it) {
             tracing::info!(at = ?cluster.now(), "host {host} is replaced by a newcomer");
             cluster.seat_newcomer(host, epoch.charter.terms()).start(host);
             cluster.world.audit.chains.note("newcomer");
+            if std::mem::take(&mut cluster.has_stand_ins) {
+                liars.iter().for_each(|liar| _ = cluster.cut_power(*liar));
+            }
+        } else if is_needed && !std::mem::replace(&mut cluster.has_stand_ins, true) {
+            tracing::info!(at = ?cluster.now(), "the liars vote in place of host {host}'s newcomer");
+            liars.iter().for_each(|liar| _ = cluster.lie(*liar, []).kill(*liar).start(*liar));
+            cluster.world.audit.chains.note("stand-in");
         }
     }
 }
@@ -142,4 +148,29 @@ pub(super) fn finish(cluster: &mut Cluster) {
             .honest()
             .all(|it| it.epoch_number() >= terms.epoch)
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Shape;
+
+    /// Few seeds draw this history.
+    #[test]
+    fn a_leaver_hands_on_its_batch_though_its_seat_is_back_and_the_liar_is_silent() {
+        let shape = Shape { hands_over: true, spares: 1, ..Shape::of(4).with_liar(3) };
+        let mut cluster = Cluster::of(shape);
+        let resize = |cluster: &mut Cluster, n| {
+            let mut terms = cluster.draft();
+            cluster.resize(n, &mut terms).hand_over(0, &terms).run_for(Duration::from_secs(10));
+        };
+        resize(&mut cluster, 5);
+        let request = cluster.run_until_quiet().cut_off(4).submit_any(4, 100);
+        [4, 5].into_iter().for_each(|n| resize(&mut cluster, n));
+        finish(cluster.cut_power(3).release());
+        assert_eq!(cluster.world.audit.chains.seen["stand-in"], 1);
+        assert!(cluster.world.audit.chains.seen["handed-on"] > 0);
+        assert!(!cluster.run_until_quiet().positions_of(request).is_empty());
+        assert!(!cluster.world.hosts[3].is_running(), "the liar is silent again");
+    }
 }

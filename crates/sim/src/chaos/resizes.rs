@@ -2,14 +2,13 @@
 //!
 //! The cluster never has fewer seats than its founders, whose f bounds the liars and the harmed disks. Charters do not
 //! wait for the restoring that the one before has called for. Only a seat that comes back does, since that
-//! destroys its last holder's machine. So it also waits until that has handed on what it had accepted.
+//! destroys its last holder's machine.
 
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Terms, Thresholds};
 
 use super::{draw, mirrors, payers};
-use crate::world::Host;
 use crate::{Cluster, Shape};
 
 pub(super) fn shape(seed: u64, rng: &mut ChaCha8Rng) -> Shape {
@@ -29,11 +28,11 @@ pub(super) fn draft(cluster: &mut Cluster, terms: &mut Terms, rng: &mut ChaCha8R
     let (shape, sizes) = (&cluster.world.shape, cluster.verifier().sizes());
     let n = sizes.newest().n;
     let slack = |next: usize| n.min(next).checked_sub(Thresholds::of(n.max(next)).q);
-    let is_settled = |it: &Host| it.epoch_number() + 1 == terms.epoch && it.is_restored();
-    let leavers = &cluster.world.hosts[n..sizes.largest().n];
-    let may_grow = leavers.is_empty()
-        || cluster.world.honest().all(is_settled)
-            && leavers.iter().all(|it| it.misbehaviour.is_some() || it.has_handed_on());
+    let may_grow = n == sizes.largest().n
+        || cluster
+            .world
+            .honest()
+            .all(|it| it.epoch_number() + 1 == terms.epoch && it.is_restored());
     let may_follow = |next: &usize| {
         let size = Thresholds::of(*next);
         slack(*next).is_some() && sizes.endangered(size.validators(), size.f).is_none()

@@ -35,6 +35,8 @@ pub struct Cluster {
     pub(crate) world: World,
     /// What operators do from time to time while a story waits.
     pub(crate) operators: Option<fn(&mut Self)>,
+    /// Whether the liars vote in place of a newcomer whose machine its leaver still needs.
+    pub(crate) has_stand_ins: bool,
     /// Those of a random history.
     pub(crate) scatterers: Vec<Scatterer>,
 }
@@ -54,7 +56,12 @@ impl Cluster {
 
     /// A cluster whose validators have only just started.
     pub fn starting(shape: Shape) -> Self {
-        Self { world: World::new(shape), operators: None, scatterers: Vec::new() }
+        Self {
+            world: World::new(shape),
+            operators: None,
+            has_stand_ins: false,
+            scatterers: Vec::new(),
+        }
     }
 
     /// Hands a validator a transaction, which must be new to it.

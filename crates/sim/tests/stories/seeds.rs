@@ -16,7 +16,6 @@ const LIES: usize = 18;
 fn assert_passed(tally: &Tally) {
     println!("{tally}");
     assert!(tally.failures.is_empty(), "replay with:\n{}", tally.failures.join("\n"));
-    assert!(!tally.troubles.contains_key("leaver-cut-short"), "a leaver was excused");
 }
 
 #[test]
