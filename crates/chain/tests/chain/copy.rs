@@ -243,7 +243,9 @@ impl Copy {
                 let mut blank = batch.header;
                 blank.part.signature = Signature::BLANK;
                 let mut stored = self.signings.iter().rev().map(|it| it.header);
-                let is_stored = stored.any(|it| it == batch.header || it == blank);
+                let may_be_blank = self.device.is_some();
+                let is_stored =
+                    stored.any(|it| it == batch.header || (may_be_blank && it == blank));
                 assert!(is_stored || batch.bytes.is_empty(), "it is sent before it is stored");
                 self.sent.push(batch.clone());
                 self.streams.get_mut(&call).unwrap().batches.push_back(batch);

@@ -74,6 +74,22 @@ fn a_put_whose_answer_is_lost_or_that_fails_costs_no_write() {
     }
 }
 
+/// The next put would work, so a write that was repeated would never fail. A refusal that comes
+/// after the put was given up reaches nobody, which is why several writes are tried.
+#[test]
+fn a_put_that_is_forbidden_fails_its_write_at_once() {
+    for status in [401, 403] {
+        let server = Server::new();
+        let mut witness = witness_at(&server.endpoint);
+        let failure = (1_u64..=10).find_map(|stamp| {
+            server.next_put(move |_, request| request.answer(status, ""));
+            witness.write(&stamp).err()
+        });
+        let failure = failure.expect("every forbidden put was repeated").to_string();
+        assert!(failure.contains(&status.to_string()), "{failure}");
+    }
+}
+
 #[test]
 fn a_put_that_hangs_is_repeated_and_undoes_nothing_when_it_lands_late() {
     let (server, (hold, held)) = (Server::new(), mpsc::channel());
