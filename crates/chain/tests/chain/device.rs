@@ -60,3 +60,19 @@ fn a_key_that_is_cancelled_while_its_batch_is_blank_is_not_paid() {
     world.run_until(&mut copy, |it| it.outcome("k").is_some());
     assert!(!copy.is_saved("k"));
 }
+
+/// A new connection may wait for three signatures. A carrier that seems so far away is given up
+/// again and again, just before it would answer.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_slow_device_delays_the_first_payment_at_locked_ports_only_by_its_signatures() {
+    let signature = seconds(1);
+    let [open, locked] = [Duration::ZERO, 3 * signature].map(|admission| {
+        let mut world = World::new();
+        world.admission = admission;
+        let mut copy = world.start(config(0));
+        copy.move_key_to(world.now, Device::taking(signature));
+        world.pay(&mut copy, "first")
+    });
+    assert!(locked <= open + 3 * signature, "known issue: {locked:?}, against {open:?}");
+}

@@ -80,6 +80,8 @@ pub struct World {
     pub home_shares_link: bool,
     /// A proxy ends each stream that would have more bytes than this.
     pub most_stream_bytes: u64,
+    /// How long a new stream waits for a device to sign its proof of the payer's key (rule Y7).
+    pub admission: Duration,
     /// What a validator does to its answers.
     pub tamper: fn(ValidatorId, Question, &mut Answer),
     sealed: Vec<Sealed>,
@@ -121,6 +123,7 @@ impl World {
             link_bytes_per_s: f64::INFINITY,
             home_shares_link: false,
             most_stream_bytes: u64::MAX,
+            admission: Duration::ZERO,
             tamper: |_, _, _| (),
             sealed: Vec::new(),
         }
@@ -249,7 +252,7 @@ impl World {
             }
             // Connecting takes two more round trips.
             let opened_at = *stream.opened_at.get_or_insert(now);
-            if now < opened_at + 2 * validator.latency {
+            if now < opened_at + 2 * validator.latency + self.admission {
                 continue;
             }
             // A lane wants batches that it can disperse in 0.2 s.

@@ -118,6 +118,25 @@ fn a_disk_that_is_smaller_than_the_limit_is_never_filled() {
     gateway.check(&log).unwrap();
 }
 
+/// A folder that is not yet full reads the next batch, however large that is.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_standby_on_a_small_disk_stops_reading_before_a_batch_that_has_no_room() {
+    let (disk, mut log, roomy) = (memory(0), Log::new(), Limits { disk_bytes: 1 << 40, ..SMALL });
+    let mut writer = Gateway::open(&memory(1), roomy).unwrap();
+    disk.leave_room(SMALL.disk_bytes);
+    let mut standby = Gateway::open(&disk, roomy).unwrap();
+    let mut keys = 0;
+    while !standby.folder.usage().is_full {
+        writer.pay(&mut log, keys..keys + 1000, 1).unwrap();
+        writer.pay(&mut log, keys + 1000..keys + 1001, 900_000).unwrap();
+        let has_read = |it: &Gateway| it.position(keys + 1000).unwrap().is_some();
+        let read = standby.run_until(&mut log, |it| has_read(it) || it.folder.usage().is_full);
+        assert!(read.is_ok(), "known issue: {read:?}");
+        keys += 1001;
+    }
+}
+
 #[test]
 fn every_key_that_is_taken_has_its_room_whenever_it_is_settled_and_merges_run() {
     for seed in 0..24 {

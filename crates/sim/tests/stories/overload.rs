@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tidelog_core::View;
-use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, LinkMessage, Message};
+use tidelog_protocol::wire::{DispersalMessage, LedgerMessage, LinkMessage, Message, ViewMessage};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Machine, Shape};
 
@@ -138,4 +138,24 @@ fn timers_send_only_pings_to_peers_that_do_not_answer_and_the_rest_once_they_do(
     assert_eq!(count(&is_repeat), 0);
     assert!((4..=7).contains(&count(&is_ping)), "{} pings", count(&is_ping));
     cluster.release().run_until("the transaction", |it| it.is_saved(request));
+}
+
+/// The spoilt tip alone stops saving for under a second.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_spoilt_early_tip_and_a_next_leader_that_fails_stop_saving_for_two_seconds_at_most() {
+    let mut market = Market::open(0, &[]);
+    market.trade(2);
+    market.cluster.lose(|packet| match packet.message() {
+        Some(Message::Dispersal(DispersalMessage::Offer(_))) => {
+            packet.from.0 == 1 && packet.to.0 != 0
+        }
+        Some(Message::Agreement(it)) => {
+            it.view == View(1) && matches!(it.body, ViewMessage::Propose(_))
+        }
+        _ => false,
+    });
+    let waits = market.trade(5);
+    assert_eq!(market.cluster.highest_view(), View(2));
+    assert!(waits.stall <= 2 * SECOND, "known issue: {waits:?}");
 }

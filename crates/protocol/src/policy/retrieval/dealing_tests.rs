@@ -24,6 +24,8 @@ struct Shard {
     is_down: bool,
     has_hung_disk: bool,
     is_short_of_room: bool,
+    /// Its archive is down, so it answers no survey.
+    cannot_list: bool,
     generation: u64,
     /// Oldest first: when its first chunk can come, and how many bytes are missing.
     fetches: Vec<(Duration, BatchName, f64)>,
@@ -51,6 +53,7 @@ impl Shard {
                 self.to_keep.remove(&name);
                 return;
             }
+            Deal::Survey { .. } if self.cannot_list => return,
             Deal::Survey { slots, with_leaves } => {
                 let held = self.held.range(slots.clone());
                 self.reports
@@ -272,6 +275,20 @@ fn a_coordinator_that_has_lost_its_disk_has_nothing_downloaded_again() {
     let (_, downloads) = mirror.settle(2);
     mirror.wipe_coordinator();
     assert_eq!(mirror.settle(2).1, downloads);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_shard_that_restarts_while_its_archive_is_down_has_nothing_downloaded_again() {
+    let again = [false, true].map(|cannot_list| {
+        let mut mirror = Mirror::new(0, 4, 60.0);
+        mirror.run(10, 100.0);
+        let (_, downloads) = mirror.settle(2);
+        (mirror.shards[1].generation, mirror.shards[1].cannot_list) = (1, cannot_list);
+        mirror.settle(60).1 - downloads
+    });
+    assert_eq!(again[0], 0.0);
+    assert!(again[1] == 0.0, "known issue: {:.2} of the log is downloaded again", again[1]);
 }
 
 #[test]
