@@ -199,6 +199,8 @@ pub enum How {
     Lure,
     /// Bytes that the victims have not asked for.
     Downpour,
+    /// The same bytes under another epoch's number, for which nobody is shunned.
+    StrayDownpour,
     /// Votes as usual, and congestion reported on every path.
     Gloom,
     /// Downloads attracted, and answered as late as they can be.
@@ -212,7 +214,7 @@ pub enum How {
 impl How {
     /// Whether the lie is aimed at some validators.
     pub fn needs_victims(self) -> bool {
-        matches!(self, Self::Censor | Self::Downpour | Self::Recertify)
+        matches!(self, Self::Censor | Self::Downpour | Self::StrayDownpour | Self::Recertify)
     }
 }
 

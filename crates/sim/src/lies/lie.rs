@@ -75,6 +75,8 @@ pub enum Lie {
     Downpour {
         /// To whom.
         victims: Vec<ValidatorId>,
+        /// Whether the bytes name another epoch, which is no offence (rule J4), and are not garbage.
+        is_stray: bool,
     },
     /// Votes, and reports congestion on every path.
     Gloom,
@@ -130,7 +132,8 @@ impl Lie {
             Self::Reveal => "reveal",
             Self::CheatClients => "cheat-clients",
             Self::Lure => "lure",
-            Self::Downpour { .. } => "downpour",
+            Self::Downpour { is_stray: false, .. } => "downpour",
+            Self::Downpour { is_stray: true, .. } => "stray-downpour",
             Self::Gloom => "gloom",
             Self::Tarpit => "tarpit",
             Self::MendedJunk => "mended-junk",
