@@ -38,6 +38,7 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [Testing admission by key, the HSM, and stated speeds](testing-keys-and-the-hsm.md) | A slow HSM stopped all payments at locked ports, an upgrade let revoked firms back in, and a blank batch lost its lane. No key counted twice. |
 | [Testing the blocks' budget and offline reads](testing-old-blocks-and-offline-reads.md) | Nothing was lost. But no validator signed a checkpoint over archived rows, and an unfinished copy passed for the whole log. |
 | [Testing the deletions](testing-the-deletions.md) | The simpler plain router lost 40% on thin links, and the former is back. Legacy slots lost nothing, and their proof is mended. |
+| [Testing the fallback, the overload rules and shunning](testing-the-fallback-overload-and-shunning.md) | Nothing was lost and no honest peer was shunned. Starvation alone explains stalls of 10 s, and no timer outlasts it. |
 | [The manual, tried by a newcomer](the-manual-tried-by-a-newcomer.md) | The manual alone was enough for every task, though eleven things misled. The cut had weakened no guarantee, and eight facts were put back. |
 | [What became of the known issues of 190bdfcc](the-known-issues-of-190bdfcc.md) | What became of each of its 33 open bugs. Two redesigns ended eleven. |
 | [What writing the proofs found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
