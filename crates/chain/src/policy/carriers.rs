@@ -425,6 +425,7 @@ impl Carriers {
             upload_due,
             was_prompt: false,
             waits_since: now,
+            dispersed_at: Duration::ZERO,
             overtaken: None,
             orphaned_at: None,
         });

@@ -85,13 +85,13 @@ impl<'a> Choice<'a> {
         ready.min_by_key(|it| (self.rest(it, bytes), cost(it))).or(Some(best))
     }
 
-    /// For how much longer the lane of `stream` should rest from the account's last batch. A further
-    /// lane counts as needing one dispersal of so many `bytes`, so that only a heavy load takes it.
+    /// For how much longer the lane of `stream` should rest from the account's last batch. One that is
+    /// not in use counts as resting from so many `bytes`, so that only a heavy load takes it.
     fn rest(&self, stream: &Stream, bytes: usize) -> Duration {
         let speed = stream.advice.and_then(|it| it.speed);
         let dispersal = |bytes| self.pool.speeds.dispersal(speed, bytes);
         let ends = self.flights.on(stream.id).map(|it| it.sent_at + dispersal(it.bytes) * TURN);
-        let unused = dispersal(bytes) * u32::from(!stream.is_home);
+        let unused = dispersal(bytes) * FURTHER_TURN * u32::from(!stream.is_home);
         ends.max().map_or(unused, |end| end.saturating_sub(self.now))
     }
 

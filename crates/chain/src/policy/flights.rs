@@ -39,6 +39,8 @@ pub struct Sending {
     pub was_prompt: bool,
     /// When it was sent, its upload last progressed, or the one before it was dispersed.
     pub waits_since: Duration,
+    /// When its carrier has called it dispersed, once it has.
+    pub dispersed_at: Duration,
     /// The stage that it should have reached by now, and since when.
     pub overtaken: Option<(Stage, Duration)>,
     /// When its stream ended. It has a certificate, and so needs its carrier only for the proof.
@@ -56,8 +58,13 @@ impl Sending {
         // The hedge of a batch that is truly parked is answered from the log, and is no repeat.
         let window = if self.stage == Stage::Parked { OVERTAKEN_FOR } else { window };
         let orphaned_at = self.orphaned_at.filter(|_| self.stage < Stage::Parked);
-        // A batch in a queue that moves is mostly sealed before a hedge could win.
-        let moved_at = Some(self.waits_since + window).filter(|_| self.stage == Stage::Received);
+        // A batch in a queue that moves is mostly sealed before a hedge could win, and one that has
+        // just been dispersed is mostly certified.
+        let moved_at = match self.stage {
+            Stage::Received => Some(self.waits_since + window),
+            Stage::Dispersed => Some(self.dispersed_at),
+            _ => None,
+        };
         let overtaken_at = self.overtaken.and_then(|(_, at)| moved_at.max(Some(at + self.grace)));
         Some(orphaned_at.into_iter().chain(overtaken_at).min()? + window)
     }
@@ -248,6 +255,9 @@ impl Flights {
             self.0[place].sendings.iter_mut().find(|it| it.call == call && it.stage < stage)?;
         let before = sending.clone();
         sending.stage = stage;
+        if stage == Stage::Dispersed {
+            sending.dispersed_at = now;
+        }
         sending.overtaken.take_if(|(by, _)| *by <= stage);
         // Any of a batch's sendings may be the one that a block has taken, unless a proof names it.
         let is_own = stage == Stage::Certified || lane == Some(before.validator);

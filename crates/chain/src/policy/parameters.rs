@@ -41,8 +41,10 @@ pub const AWAY: Duration = Duration::from_millis(30);
 /// hold up all later batches.
 pub const FURTHER_LANE: Duration = Duration::from_millis(40);
 /// A lane that has had a batch within so many times its dispersal leaves the next to one that has
-/// rested longer, if that costs at most so much more.
-pub const TURN: u32 = 3;
+/// rested longer, if that costs at most so much more. A lane that is not in use counts as having so
+/// many dispersals left, so it is taken once the others are busy for half of the time.
+pub const TURN: u32 = 5;
+pub const FURTHER_TURN: u32 = 3;
 pub const AS_GOOD: Duration = Duration::from_millis(60);
 /// A lane is sent at once the batches that its pace allows in this time. Its quota allows twice that.
 pub const BURST: Duration = Duration::from_millis(500);
