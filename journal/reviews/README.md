@@ -40,5 +40,6 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [Testing the deletions](testing-the-deletions.md) | The simpler plain router lost 40% on thin links, and the former is back. Legacy slots lost nothing, and their proof is mended. |
 | [Testing the fallback, the overload rules and shunning](testing-the-fallback-overload-and-shunning.md) | Nothing was lost and no honest peer was shunned. Starvation alone explains stalls of 10 s, and no timer outlasts it. |
 | [The manual, tried by a newcomer](the-manual-tried-by-a-newcomer.md) | The manual alone was enough for every task, though eleven things misled. The cut had weakened no guarantee, and eight facts were put back. |
+| [The promises of 0.4.0, checked from outside](the-promises-of-0.4.0.md) | The whole promise check ran to its end, with eight new cases. No case lost data or got a wrong answer. Two refusals were bugs, and one is open. |
 | [What became of the known issues of 190bdfcc](the-known-issues-of-190bdfcc.md) | What became of each of its 33 open bugs. Two redesigns ended eleven. |
 | [What writing the proofs found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
