@@ -243,6 +243,10 @@ These are one run each. The machines were noisier again: other tenants took 9 to
 - **Mirrors without shards need quiet machines here.** One lost 60% of its processors and fell 73 s behind. The second lost 13% and took 450 to 700 Mbps, which is about what its tunnel carries, for a log that needs 530.
 - **`peak-128`, cut to 75 s, has no verdict,** since we did not fetch one machine's record before the next run. By the other records, the step to 300,000 a second had a median of 1.4 s for two seconds, and then 0.8 to 0.9 s. The p99 of each two seconds was 1.0 to 4.0 s.
 
+## The eighth question for many machines
+
+Written before the run. What does release 0.4.0 do in each of the main job's files at full size, uncut, and does 2 KB keep its bounds at two thirds of the load? These runs change nothing any more. They are the figures of [the manual](../docs/performance.md), and the shards' machines are given up as the files need fewer.
+
 ## What stands in the way
 
 No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
