@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_core::codec;
 use tidelog_sim::{Cluster, Shape};
+use tidelog_store::{Disk, MemoryDisk};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -16,6 +17,9 @@ use tokio::signal::unix::{SignalKind, signal};
 pub const LIAR: u16 = 0;
 /// About one hop on the simulator's calm network.
 pub const HOP: Duration = Duration::from_millis(8);
+/// As `docs/internals/storage.md` lays a segment out.
+const FIRST_FRAME: usize = 40;
+const HEADS: usize = 24;
 
 /// For the targets that use sockets. libFuzzer's `main`, unlike Rust's, would die of a broken pipe.
 pub static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
@@ -87,6 +91,50 @@ pub fn bend(bytes: &[u8], edits: &[Edit]) -> Vec<u8> {
 /// What the wire form of `value` decodes to after `edits`, if anything.
 pub fn bend_value<T: Serialize + DeserializeOwned>(value: &T, edits: &[Edit]) -> Option<T> {
     codec::decode(&bend(&codec::encode(value), edits)).ok()
+}
+
+/// The segment or pack `file` with one payload bent. Its frames have the right checksums for `path`.
+pub fn forge_segment(path: &str, file: &[u8], frame: u8, edits: &[Edit]) -> Vec<u8> {
+    let (opening, mut rest) = file.split_at(FIRST_FRAME.min(file.len()));
+    let mut payloads = Vec::new();
+    while let Some((heads, after)) = rest.split_first_chunk::<HEADS>()
+        && let length = u32::from_le_bytes(*heads.first_chunk().unwrap())
+        && let Some((payload, after)) = after.split_at_checked(length as usize)
+    {
+        payloads.push(payload.to_vec());
+        rest = after;
+    }
+    bend_one(&mut payloads, frame, edits);
+    payloads.into_iter().fold(opening.to_vec(), |file, payload| {
+        let head = head_of(path, file.len(), &payload).repeat(2);
+        [file, head, payload].concat()
+    })
+}
+
+/// Bends one of the `payloads` of a file. That is mostly a late one, since those are not yet overruled.
+pub fn bend_one(payloads: &mut [Vec<u8>], choice: u8, edits: &[Edit]) {
+    let age = (usize::from(choice) >> (choice % 8)) % payloads.len().max(1);
+    if let Some(payload) = payloads.iter_mut().nth_back(age) {
+        *payload = bend(payload, edits);
+    }
+}
+
+/// The length and the checksums that stand before a `payload`, at `place` in the file at `path`.
+pub fn head_of(path: &str, place: usize, payload: &[u8]) -> Vec<u8> {
+    let fields = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes);
+    with_checksum(path, place, fields.as_flattened())
+}
+
+/// `bytes` and their checksum, which covers where they belong.
+pub fn with_checksum(path: &str, place: usize, bytes: &[u8]) -> Vec<u8> {
+    let sum = crc32fast::hash(&[path.as_bytes(), &(place as u64).to_le_bytes(), bytes].concat());
+    [bytes, &sum.to_le_bytes()].concat()
+}
+
+/// Replaces the file at `path` by what `change` makes of it.
+pub fn rewrite(disk: &MemoryDisk, path: &str, change: impl FnOnce(&[u8]) -> Vec<u8>) {
+    let new = change(&disk.read(path, 0, usize::MAX).unwrap());
+    disk.truncate(path, 0).and(disk.write(path, 0, &new)).unwrap();
 }
 
 /// Four simulated validators that have only just started, one of them the [`LIAR`].

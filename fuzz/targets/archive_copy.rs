@@ -5,19 +5,15 @@
 use std::sync::Arc;
 
 use tidelog_core::Slot;
+use tidelog_fuzz::{head_of, with_checksum};
 use tidelog_store::{Archive, ArchiveCopy, FolderArchive, MemoryDisk, Place};
 
 /// A segment with one frame, as `docs/internals/storage.md` lays it out.
 fn pack(path: &str, payload: &[u8]) -> Vec<u8> {
-    let with_sum = |path: &str, place: u64, bytes: &[u8]| {
-        let sum = crc32fast::hash(&[path.as_bytes(), &place.to_le_bytes(), bytes].concat());
-        [bytes, &sum.to_le_bytes()].concat()
-    };
     let size = (64 + payload.len() as u64).to_le_bytes();
-    let head = [payload.len() as u32, crc32fast::hash(payload)].map(u32::to_le_bytes);
-    let head = with_sum(path, 40, head.as_flattened()).repeat(2);
-    let marks = [16, 28].map(|place| with_sum(path, place, &size)).concat();
-    [&with_sum("", 0, b"tidelog\0\x02\0\0\0"), &marks, &head, payload].concat()
+    let marks = [16, 28].map(|place| with_checksum(path, place, &size)).concat();
+    let head = head_of(path, 40, payload).repeat(2);
+    [&with_checksum("", 0, b"tidelog\0\x02\0\0\0"), &marks, &head, payload].concat()
 }
 
 libfuzzer_sys::fuzz_target!(|value: &[u8]| {

@@ -1,22 +1,21 @@
 //! A bent cluster file is refused, or else loads as something that can be written and read again.
 #![no_main]
 
-#[allow(dead_code)]
-#[path = "../../crates/core/tests/core/fixture.rs"]
-mod fixture;
-
 use std::sync::LazyLock;
 
 use tempfile::NamedTempFile;
-use tidelog_core::{Addresses, Cluster, Operator, Verifier};
+use tidelog_core::{Addresses, Cluster, Rules, Verifier};
 use tidelog_fuzz::{Edit, bend};
+use tidelog_node::found::{Dealt, DealtPayers};
 use tidelog_protocol::wire::Channel;
 
+/// It has payers, parties, and two mirrors with a shard each.
 static TEXT: LazyLock<String> = LazyLock::new(|| {
-    let addresses = Addresses { peer: "host:1".into(), client: "http://host:2".into() };
-    let operator = Operator { name: "acme".into(), contact: "Acme Bank".into() };
-    let (addresses, operators) = (vec![addresses; 4], vec![operator; 4]);
-    Cluster::new(fixture::cluster(4, 1).0, addresses, operators).to_toml()
+    let at = |id| Addresses { peer: format!("host-{id}:1"), client: format!("http://host-{id}:2") };
+    let payers = DealtPayers::new(2, [1; 32]).unwrap();
+    let rules = Rules { payers: payers.list(), parties: payers.parties(), ..Rules::for_size(4) };
+    let dealt = Dealt::new((0..4).map(at).collect(), rules, [1; 32]).unwrap();
+    dealt.with_sharded_mirrors((4..8).map(at).collect(), 1).unwrap().cluster.to_toml()
 });
 
 fn load(text: &[u8]) -> Option<Cluster> {
