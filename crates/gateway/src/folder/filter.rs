@@ -39,11 +39,19 @@ pub struct Builder {
 impl Filter {
     /// The size of a filter for at most so many entries.
     pub fn bytes_for(capacity: u64) -> usize {
-        let filter = Self::from_bytes(capacity, Vec::new());
+        let filter = Self::unchecked(capacity, Vec::new());
         filter.marks_at() + 2 * filter.buckets() / 8
     }
 
-    pub fn from_bytes(capacity: u64, bytes: Vec<u8>) -> Self {
+    /// The filter of so many `entries`, unless its groups do not share them out in order. It has at
+    /// least [its bytes](Self::bytes_for), and no more entries than its `capacity`.
+    pub fn from_bytes(capacity: u64, entries: u64, bytes: Vec<u8>) -> Option<Self> {
+        let filter = Self::unchecked(capacity, bytes);
+        let is_in_order = (0..=filter.groups).map(|group| filter.start_of(group)).is_sorted();
+        (is_in_order && filter.start_of(filter.groups) as u64 == entries).then_some(filter)
+    }
+
+    fn unchecked(capacity: u64, bytes: Vec<u8>) -> Self {
         Self { groups: (capacity as usize).div_ceil(GROUP_BUCKETS).max(1), bytes }
     }
 
@@ -101,8 +109,11 @@ impl Filter {
     }
 
     fn entries_of(&self, group: usize) -> Range<usize> {
-        let start = |group: usize| u32::from_le_bytes(self.bytes.as_chunks().0[group]) as usize;
-        start(group)..start(group + 1)
+        self.start_of(group)..self.start_of(group + 1)
+    }
+
+    fn start_of(&self, group: usize) -> usize {
+        u32::from_le_bytes(self.bytes.as_chunks().0[group]) as usize
     }
 
     fn prints(&self) -> &[[u8; 2]] {
@@ -125,7 +136,7 @@ fn print(key: KeyHash) -> u16 {
 impl Builder {
     /// For at most so many keys, which are fewer than 2³².
     pub fn new(capacity: u64) -> Self {
-        let filter = Filter::from_bytes(capacity, vec![0; Filter::bytes_for(capacity)]);
+        let filter = Filter::unchecked(capacity, vec![0; Filter::bytes_for(capacity)]);
         Self { filter, entries: 0, next_group: 0 }
     }
 
@@ -200,6 +211,19 @@ mod tests {
                 }
                 assert_eq!(filter.candidates(hash(u32::MAX)).count(), 0);
             }
+        }
+    }
+
+    #[test]
+    fn a_filter_whose_groups_reach_beyond_its_entries_or_backwards_is_refused() {
+        let filter = filter_of(100, &mut Vec::from_iter((0..100).map(hash)));
+        let read = |entries, bytes| Filter::from_bytes(100, entries, bytes);
+        assert!(read(100, filter.bytes.clone()).is_some());
+        assert!(read(99, filter.bytes.clone()).is_none());
+        for (group, start) in [(0, u32::MAX), (3, 0), (3, 101), (filter.groups, 101)] {
+            let mut bytes = filter.bytes.clone();
+            bytes.as_chunks_mut().0[group] = start.to_le_bytes();
+            assert!(read(100, bytes).is_none(), "group {group} starts at {start}");
         }
     }
 

@@ -75,7 +75,8 @@ impl Run {
             let pages = head.read_pages(files, first..end.min(first + BULK_PAGES))?;
             pages.chunks(PAGE_BYTES).for_each(|page| bytes.extend_from_slice(&page[..BODY_BYTES]));
         }
-        Ok(Self { filter: Filter::from_bytes(head.capacity, bytes), head })
+        let filter = Filter::from_bytes(head.capacity, head.entries, bytes);
+        Ok(Self { filter: filter.ok_or_else(|| Error::DamagedIndex(head.path()))?, head })
     }
 
     /// Writes `sorted`, which has at most `capacity` entries. The first page is written last, once all
@@ -144,7 +145,8 @@ impl Head {
         let path = Self::path_of(segments);
         let (page, size) = (files.read(&path, 0, PAGE_BYTES)?, files.size(&path)?);
         let is_whole = |run: &Self| {
-            run.is_intact(0, &page) && run.span.segments == *segments && run.bytes() == size
+            let fits = run.entries <= run.capacity && run.capacity <= u32::MAX.into();
+            run.is_intact(0, &page) && run.span.segments == *segments && fits && run.bytes() == size
         };
         Ok(codec::decode_start(&page).ok().filter(is_whole))
     }

@@ -86,7 +86,9 @@ impl<T: Serialize + DeserializeOwned, const WIDTH: usize> Table<T, WIDTH> {
 
     /// A row, unless it is damaged or is not on the disk.
     pub fn get(&self, number: u64) -> Result<Option<T>> {
-        let Some(piece) = self.piece_of(number) else { return Ok(None) };
+        // A forged length can name a row that no file could hold.
+        let piece = self.piece_of(number).filter(|it| u32::try_from(*it).is_ok());
+        let Some(piece) = piece else { return Ok(None) };
         let read = |piece| {
             let offset = self.offset(piece, number);
             let stored = self.files.read(&self.file(piece), offset, Self::ROW_BYTES as usize)?;
@@ -217,5 +219,19 @@ impl<T: Serialize + DeserializeOwned, const WIDTH: usize> Table<T, WIDTH> {
 
     pub fn report_damage(&self) {
         self.files.report_damage(self.path);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryDisk;
+
+    #[test]
+    fn a_row_beyond_all_pieces_is_missing() {
+        let files = Files::new(Arc::new(MemoryDisk::new(0)));
+        let table = Table::<u8, 1>::new(&files, "log/index", Origin::default());
+        table.put(&[(0, 7)]).unwrap();
+        assert_eq!([0, u64::MAX].map(|it| table.get(it).unwrap()), [Some(7), None]);
     }
 }
