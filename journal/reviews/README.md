@@ -34,6 +34,9 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [The tests and promises of 190bdfcc that 0.3.0 replaced](replaced-tests-and-promises.md) | Every test and promise of 190bdfcc that is gone, by the mechanism that replaced it. |
 | [A review of the bounded start](review-of-the-bounded-start.md) | An attack on the start that reads a fixed amount found a loss that `status` missed, a link that `fsck` followed, and two narrow gaps. |
 | [Reviewing moves and leavers](reviewing-moves-and-leavers.md) | A review found no lost or doubled data. But near liars could pass a gateway among themselves for ever, and save nothing. |
+| [The reproduction scripts of the last review, run on 0.4.0](reproduction-scripts-on-0.4.0.md) | No old bug has returned. Of 110 scripts, 84 pass as written and 24 once adapted, and two cannot set up their case. |
+| [A soak of one hour](a-soak-of-one-hour.md) | Five million sealed payments amid 182 faults got right answers, and nothing leaked. Restoring over archived blocks, and reading a repaired shard, are slow. |
+| [Fuzzing the parsers of 0.4.0](fuzzing-the-parsers-of-0.4.0.md) | Which target covers each new parser. Three new targets found two ways to panic on forged files. |
 | [A restoration that stalled, and why it had to](stalled-beyond-f.md) | A restoration stalled after a lie and a lost disk among four. Counting the chunks showed that fewer than k were left. |
 | [Testing admission by key, the HSM, and stated speeds](testing-keys-and-the-hsm.md) | A slow HSM stopped all payments at locked ports, an upgrade let revoked firms back in, and a blank batch lost its lane. No key counted twice. |
 | [Testing the blocks' budget and offline reads](testing-old-blocks-and-offline-reads.md) | Nothing was lost. But no validator signed a checkpoint over archived rows, and an unfinished copy passed for the whole log. |

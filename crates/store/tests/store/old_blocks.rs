@@ -139,6 +139,19 @@ fn whoever_must_not_wait_for_the_archive_gets_an_old_block_at_its_next_call() {
     assert_eq!(store.blocks().containing_at_hand(Slot(10)).unwrap().unwrap(), history.blocks[6]);
 }
 
+/// Restoring asks for 4,096 slots once a second, and rebuilds only those whose blocks are at hand.
+#[test]
+#[should_panic(expected = "known issue")]
+fn old_blocks_that_restoring_wants_from_the_newest_back_come_a_thousand_slots_a_round() {
+    let (machine, _) = grown(LONG);
+    let (store, mut wanted) = (machine.open(), Vec::from_iter((10_000..14_096).rev().map(Slot)));
+    for _ in 0..=3 {
+        wanted.retain(|slot| store.blocks().containing_at_hand(*slot).is_err());
+        (0..10).for_each(|_| _ = store.maintain(Maintenance::Blocks).unwrap());
+    }
+    assert!(wanted.len() < 1096, "known issue: {} slots are left after three rounds", wanted.len());
+}
+
 #[test]
 fn whoever_must_not_wait_for_the_archive_gets_an_old_root_at_its_next_call() {
     let (machine, history) = grown(LONG);
