@@ -3,6 +3,7 @@
 //! note for the next start.
 
 use std::fs::File;
+use std::io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
@@ -154,7 +155,7 @@ fn report_on_shard(inspection: &ShardInspection, config: &Config, args: &Args) -
 }
 
 /// Leaves the note that makes the next start search everything, and says whether that is new. Only
-/// a file system that nobody can write to is checked without one.
+/// a file system that is read-only or full is checked without one. A check is a step out of both.
 fn tell_the_next_start(data: &Path) -> Result<bool> {
     let path = data.join(FSCK_NOTE);
     let is_new = !path.exists();
@@ -179,7 +180,7 @@ fn tell_the_next_start(data: &Path) -> Result<bool> {
         path.display()
     );
     ensure!(
-        error.kind() == io::ErrorKind::ReadOnlyFilesystem,
+        matches!(error.kind(), ReadOnlyFilesystem | StorageFull | QuotaExceeded),
         "{problem}\nremedy: run this as the validator's user, once that can write to the data folder"
     );
     let remedy = "remedy: if it fails, run it again once the disk takes writes";

@@ -12,10 +12,11 @@ use tidelog_core::codec;
 
 use crate::{
     Result,
-    disk::{Files, draft_for},
+    disk::{Files, draft_for, folder_of},
     findings::{Findings, FindingsFile},
     format::{Runs, note},
     losses::Losses,
+    reserve::Reserve,
 };
 
 /// It has a folder to itself, since the files of one folder share a draft.
@@ -146,19 +147,19 @@ impl BookmarkFile {
 
     /// Writes what is wanted if that is due, and names the findings. The next call repeats a write
     /// that fails.
-    pub fn keep(&mut self, losses: &Losses) -> Result<()> {
+    pub fn keep(&mut self, losses: &Losses, reserve: &Reserve) -> Result<()> {
         let (count, mut outcome) = (losses.look(|lost| lost.count), Ok(()));
         // The bookmark goes past a loss only once the list of losses has it.
         if losses.are_durable() {
             self.saved_losses = count;
-            outcome = self.write_if_due();
+            outcome = self.write_if_due(reserve);
         }
         let is_durable = count == self.saved_losses && !self.wanted.owes_more_than(&self.saved);
         let findings = Findings { losses: count, owed: self.saved.owed_sum() };
-        outcome.and(self.findings.keep(is_durable.then_some(findings)))
+        outcome.and(self.findings.keep(is_durable.then_some(findings), reserve))
     }
 
-    fn write_if_due(&mut self) -> Result<()> {
+    fn write_if_due(&mut self, reserve: &Reserve) -> Result<()> {
         let Self { files, wanted, saved, .. } = self;
         let is_due = !self.is_sure
             || wanted.cannot_wait_beside(saved)
@@ -168,8 +169,13 @@ impl BookmarkFile {
             return Ok(());
         }
         self.steps_since_write = 0;
+        if self.is_sure {
+            // Without this name, a crash during the write costs a search and nothing else.
+            let durable = Findings { losses: self.saved_losses, owed: saved.owed_sum() };
+            self.findings.announce(durable, wanted.owed_sum(), reserve).ok();
+        }
         let outcome = match wanted.is_blank() {
-            true => files.remove(PATH),
+            true => files.remove(PATH).inspect(|()| _ = files.sync_folder(folder_of(PATH))),
             false => note::write(files, PATH, wanted),
         };
         self.is_sure = outcome.is_ok();

@@ -2,7 +2,7 @@
 //!
 //! A start reads only the newest part of each store. So a check leaves a note before it begins, and
 //! takes it back only if it passes. A start that finds it searches everything.
-//! The note is an empty file, which a full disk can still take.
+//! The note is an empty file, which most full disks can still take.
 
 use std::sync::Arc;
 

@@ -97,7 +97,7 @@ impl Store {
     /// Writes down the losses and the failed reads that are new. It does not wait for the scrub.
     pub(crate) fn keep_findings(&self, file: &mut BookmarkFile) -> Result<()> {
         owe_failed_reads(&mut file.wanted, self.holdings());
-        file.keep(&self.losses)
+        file.keep(&self.losses, &self.reserve)
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

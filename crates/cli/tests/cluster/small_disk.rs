@@ -1,6 +1,7 @@
 //! A mounted file system that can really fill up.
 
-use std::io::{BufRead, BufReader};
+use std::fs::File;
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -20,7 +21,18 @@ impl SmallDisk {
     }
 
     pub fn grow(&self, megabytes: u32) {
-        let options = format!("remount,size={megabytes}m");
+        self.remount(&format!("size={megabytes}m"));
+    }
+
+    /// Fills it so that not even an empty file fits, as on a full XFS.
+    pub fn fill_with_empty_files(&self) {
+        self.remount("nr_inodes=200");
+        let full = (0..).find_map(|it| File::create(self.1.join(it.to_string())).err());
+        assert_eq!(full.unwrap().kind(), ErrorKind::StorageFull);
+    }
+
+    fn remount(&self, option: &str) {
+        let options = format!("remount,{option}");
         assert!(
             Command::new("mount").args(["-o", &options]).arg(&self.1).status().unwrap().success()
         );

@@ -29,6 +29,7 @@ struct State {
     power_lasts_until: Option<u64>,
     failing_sync: Option<u64>,
     full: bool,
+    empty_files_need_room: bool,
     /// How many bytes the files and the reserve may take together.
     capacity: Option<u64>,
     reserved: u64,
@@ -73,6 +74,7 @@ impl MemoryDisk {
             power_lasts_until: None,
             failing_sync: None,
             full: false,
+            empty_files_need_room: false,
             capacity: None,
             reserved: 0,
             unwritable: None,
@@ -138,6 +140,11 @@ impl MemoryDisk {
     /// While the disk is full, each write gets some way and fails.
     pub fn set_full(&self, full: bool) {
         self.0.lock().full = full;
+    }
+
+    /// From now on it makes no empty file while it has no room, like XFS.
+    pub fn need_room_for_empty_files(&self) {
+        self.0.lock().empty_files_need_room = true;
     }
 
     /// Leaves the disk `bytes` of room, and what is freed on it from now on.
@@ -359,6 +366,9 @@ impl Disk for MemoryDisk {
     fn truncate(&self, path: &str, size: u64) -> io::Result<()> {
         let mut state = self.0.lock();
         state.draw_power()?;
+        if state.empty_files_need_room && state.room() == 0 && !state.names.contains_key(path) {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
         state.edit(path, Edit::Truncate(size as usize))
     }
 

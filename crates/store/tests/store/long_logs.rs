@@ -218,9 +218,12 @@ fn a_restart_does_not_forget_an_old_file_that_a_reader_has_failed_to_read() {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fate {
     NoRoom,
+    NoRoomForAnEmptyFile,
     Deleted,
     PutBack,
 }
+
+const FATES: [Fate; 4] = [Fate::NoRoom, Fate::NoRoomForAnEmptyFile, Fate::Deleted, Fate::PutBack];
 
 /// Has a validator `find` something that belongs in the file at `path`, and cuts the power.
 fn find_and_forget(machine: &Machine, path: &str, fate: Fate, find: impl FnOnce(&Store)) {
@@ -228,6 +231,10 @@ fn find_and_forget(machine: &Machine, path: &str, fate: Fate, find: impl FnOnce(
     steps_until(&store, gives_cue);
     let before = machine.disk.read(path, 0, usize::MAX).unwrap_or_default();
     machine.disk.set_full(fate == Fate::NoRoom);
+    if fate == Fate::NoRoomForAnEmptyFile {
+        machine.disk.need_room_for_empty_files();
+        machine.disk.leave_room(0);
+    }
     find(&store);
     // The thread that scrubs may be waiting for the archive.
     store.maintain(Maintenance::StartFiles).ok();
@@ -235,7 +242,10 @@ fn find_and_forget(machine: &Machine, path: &str, fate: Fate, find: impl FnOnce(
     drop(store);
     machine.disk.power_cut();
     machine.disk.set_full(false);
-    if fate != Fate::NoRoom {
+    if fate == Fate::NoRoomForAnEmptyFile {
+        machine.disk.leave_room(1 << 40);
+    }
+    if matches!(fate, Fate::Deleted | Fate::PutBack) {
         machine.disk.remove(path).unwrap();
     }
     if fate == Fate::PutBack && !before.is_empty() {
@@ -247,7 +257,7 @@ fn find_and_forget(machine: &Machine, path: &str, fate: Fate, find: impl FnOnce(
 
 #[test]
 fn a_failed_read_is_remembered_though_the_bookmark_has_no_room_or_is_deleted_or_put_back() {
-    for fate in [Fate::NoRoom, Fate::Deleted, Fate::PutBack] {
+    for fate in FATES {
         for (machine, folder) in [(long_archive(), "archive/log/"), (long_disk(), "log/0")] {
             let [usual, ..] = cost_of_the_cue(&machine.snapshot());
             let prefix = machine.files_in(folder).remove(0);
@@ -272,8 +282,44 @@ fn a_failed_read_is_remembered_though_the_bookmark_has_no_room_or_is_deleted_or_
 }
 
 #[test]
+fn no_power_cut_while_the_bookmark_is_replaced_begins_a_search() {
+    let owing = long_archive();
+    let prefix = oldest_pack(&owing);
+    let store = owing.open();
+    steps_until(&store, gives_cue);
+    owing.disk.fail_reads(Some(ReadFault::Passing { prefix, good: 0, bad: u64::MAX }));
+    store.log().read(Slot(0)).ok();
+    step(&store);
+    drop(store);
+    owing.disk.fail_reads(None);
+    let has = |it: &Machine, name| it.disk.list("").unwrap().concat().contains(name);
+    assert!(has(&owing, "findings-0-"));
+
+    for changes in 0.. {
+        let machine = owing.snapshot();
+        let store = machine.open();
+        machine.disk.cut_power_after(changes);
+        for _ in (0..MOST_STEPS).take_while(|_| !gives_cue(&store)) {
+            store.maintain(Maintenance::Archive).ok();
+        }
+        store.keep_bookmark().ok();
+        let is_paid = !has(&machine, "findings-");
+        drop(store);
+        machine.disk.power_cut();
+        machine.open();
+        // A start that begins a search counts a loss.
+        let has_no_loss = has(&machine, "findings-0-") || !has(&machine, "findings-");
+        assert!(has_no_loss, "after {changes} changes");
+        if is_paid {
+            break;
+        }
+        assert!(changes < 200, "the bookmark still owes something");
+    }
+}
+
+#[test]
 fn a_loss_is_remembered_though_the_list_of_losses_has_no_room_or_is_deleted_or_put_back() {
-    for fate in [Fate::NoRoom, Fate::Deleted, Fate::PutBack] {
+    for fate in FATES {
         let machine = long_archive();
         damage(&machine, &oldest_pack(&machine));
         find_and_forget(&machine, "losses/list", fate, |store| {

@@ -51,6 +51,23 @@ fn so_it_does_without_a_reserve_if_its_archive_is_elsewhere() {
     });
 }
 
+#[test]
+#[ignore = "needs root and mount, for a small disk"]
+fn fsck_checks_a_disk_that_has_no_room_for_its_note() {
+    let cluster = Cluster::created(4);
+    let disk = cluster.path("small");
+    let mounted = SmallDisk::at(&disk, 20);
+    assert!(Command::new("mv").args([&cluster.data(3), &disk]).status().unwrap().success());
+    symlink(disk.join("data"), cluster.data(3)).unwrap();
+    mounted.fill_with_empty_files();
+
+    says(DISK_FULL, "`tidelog fsck --config node.toml`, and keep what it prints");
+    let check = cluster.run(&["fsck", "--config", &config(3)], b"");
+    let said = String::from_utf8(check.stderr).unwrap();
+    assert!(check.status.success(), "{said}");
+    says(said, "the next start would not know what this check finds");
+}
+
 /// `while_stopped` may change the data folder of validator 3, whose disk is then filled again.
 fn gets_out_of_a_full_disk(while_stopped: impl FnOnce(&Cluster)) {
     let mut cluster = Cluster::created(4);
