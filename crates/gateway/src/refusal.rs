@@ -119,8 +119,9 @@ pub enum Refusal {
     LacksBatches(u64),
     #[error(
         "this gateway can take new keys only if those that were paid before slot {0} have outlived their \
-         retention. Clocks from before the cut-over to protocol 5 say so, but nothing can prove that. If your own \
-         records agree, restart it with --confirm-earlier-times. Otherwise wait for one retention after the cut-over, \
+         retention. Clocks from before the cut-over to protocol 5 say so, but nothing can prove that. Restart it with \
+         --confirm-earlier-times only if the log's times agree with your own records all the way from that slot to \
+         the cut-over, since it then believes all of them. Otherwise wait for one retention after the cut-over, \
          or give it a --disk-mb that holds all of the account's keys"
     )]
     EarlierTimes(Slot),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tidelog_chain::{Preceding, Role};
 use tidelog_core::{Beat, Slot};
-use tidelog_gateway::Error;
 use tidelog_gateway::folder::{Folder, Owner};
+use tidelog_gateway::{Error, Refusal};
 use tidelog_store::{Disk, FolderDisk, MemoryDisk};
 
 use crate::fixture::*;
@@ -211,6 +211,23 @@ fn two_clocks_of_an_earlier_release_make_no_key_old_unless_the_operator_confirms
     let mut gateway = Gateway::open(&disk, SMALL).unwrap();
     gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
     assert_eq!((gateway.position(0).unwrap(), unconfirmed_before(&gateway)), (None, None));
+}
+
+/// An operator who looked up only the slot that the refusal names would confirm more than was checked.
+#[test]
+fn a_confirmation_also_ages_keys_beyond_the_slot_that_was_named_and_the_refusal_says_so() {
+    let (disk, mut log) = folder_of_ec3b636a(20, true);
+    let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
+    fill(&mut gateway, &mut log);
+    let named = unconfirmed_before(&gateway).unwrap();
+    let is_later = |key: &_| gateway.position(*key).unwrap().unwrap().slot >= named;
+    let later = (0..20_000).step_by(100).find(is_later).unwrap();
+
+    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+    fill(&mut gateway, &mut log);
+    assert_eq!(gateway.position(later).unwrap(), None);
+    let refusal = Refusal::EarlierTimes(named).to_string();
+    assert!(refusal.contains("all the way from that slot to the cut-over"), "{refusal}");
 }
 
 #[test]
