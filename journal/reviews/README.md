@@ -28,6 +28,7 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [The seeds with wrong clocks that still fail](failing-seeds-with-wrong-clocks.md) | Seeds that failed under the clock rules before protocol 5. None showed a fork or a lost transaction. |
 | [The first runs of each fuzz target](first-fuzzing-runs.md) | Minutes of each target found one panic, on a stored block with a right checksum and a wrong shape. |
 | [Gateways under faults](gateways-under-faults.md) | A validator that woke from a pause saved nothing for as long again, and a gateway's second failure cost 8 s. What a small gateway costs, and the cold start. |
+| [Judging the last wrong answers](judging-the-last-wrong-answers.md) | No mark exposed a sound disk, and no key was paid twice. But `fsck` refused a full XFS, a kill could cost a search, and three proofs were narrower than their claims. It lists each limit that became an assumption. |
 | [The last checks of 0.3.0](last-checks-of-0.3.0.md) | What ran on the release, what failed, and how it compares with 190bdfcc. |
 | [Mirrors under faults](mirrors-under-faults.md) | Real mirrors that were killed, damaged or lying gave no wrong answer. A locked one could not be named, and one that woke was ready too soon. |
 | [Reads that never ended](reads-that-never-ended.md) | A gateway asked a home that was cut off for ever, and began each look back anew. The outside check found both. |

@@ -30,8 +30,8 @@ it is ready within a second, and pays the key twice, as the guarantees say.
 No head start counts without `--confirm-earlier-times`. A folder then keeps every key that it has
 from before the cut-over for a retention of beats, and drops batches to make room. If it has already
 forgotten some, it reads the whole chain again. Only where that does not fit, or where it fills up,
-does it refuse new keys. The refusal names the confirmation if that would help, with the slot that
-the operator is to look up in the firm's own records.
+does it refuse new keys. The refusal names the confirmation if that would help, with the slot from which
+the operator is to compare the log's times with the firm's own records.
 
 The confirmation adds to the old check and does not replace it: two clocks that disagree still give
 no head start. It can be given in a variable, which the earlier release passes over, so a firm that
@@ -40,8 +40,9 @@ sets it before the cut-over never pauses.
 ## Why no rule can do without it
 
 **Claim.** Take a gateway whose folder lacks a key k from before the cut-over, and has no room for
-all keys of its account. Within one retention R after the cut-over, it cannot both take new keys and
-be sure to pay k once, unless somebody tells it what no clock of that time can.
+all keys of its account, nor for a filter over them. It does not download the rest of the chain for
+each new key. Within one retention R after the cut-over, it cannot both take new keys and be sure to
+pay k once, unless somebody tells it what no clock of that time can.
 
 **Proof.** Consider two histories. In the first, all clocks are right, k is paid, and the cut-over
 comes a time D > R later, during which the folder fills and forgets k. In the second, the same
@@ -58,7 +59,8 @@ neither room nor time. ∎
 
 The last step is about cost, and no impossibility: such a search would be right, but each payment
 would wait for a download of the account's history. So the gateway waits, and the operator's word
-ends the wait. It cannot check that word, or it would not have needed it.
+ends the wait. It cannot check that word, since the two histories look the same.
+[A review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) has checked this argument.
 
 ## Tests
 

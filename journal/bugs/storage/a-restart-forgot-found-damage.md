@@ -16,7 +16,7 @@ holes: it can lack room, and an old copy of it passed for the newest.
 | Read everything after each stop that was not clean. | It is exact, but costs 28 hours for each TB on the disk and 6 days for each TB of the archive, after every crash. |
 | Take a missing bookmark for a damaged one. | It misses an old copy, and every small store would need the file. |
 | Keep the findings in the journal. | A full disk takes no write there either, and votes would wait for the scrub's syncs. |
-| **Name the findings in an empty file.** | Chosen. It needs no room, and exists only once something was found. |
+| **Name the findings in an empty file.** | Chosen. It needs little or no room, and exists only once something was found. |
 
 ## The rule
 
@@ -28,7 +28,10 @@ failed reads down too, so a bucket that hangs does not put that off.
 
 `fsck` leaves its note before it begins, and takes it back only if it passes. So an interrupted check
 costs a search, also on a sound disk. It refuses to run if it cannot write the note, unless the file
-system is read-only.
+system is read-only or full.
+
+[A review](../../reviews/judging-the-last-wrong-answers.md#what-broke) found that an empty file does need room on XFS, so it now borrows the
+reserve. And while the bookmark is replaced, the name allows both checksums, or a crash would cost a search.
 
 ## What no bounded start can remember
 
@@ -42,8 +45,11 @@ differ in nothing. In the second history the start must end without reading ever
 some place that it does not read. With the damage in that place it does the same in the first. ∎
 
 The same holds for a crash in the instant between a finding and its record, and for somebody who
-takes the empty file away together with the record. Such damage is then damage that nobody has read,
+takes the empty file away together with the record. Such damage is then like damage that nobody has read,
 for which the guarantees count the validator among the f until the scrub comes to it.
+
+The proof needs the witness and the peers to be out of reach. While one of them answers, a rule could
+leave a word there, and none does. [The review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) says why that allows no new loss.
 
 ## Tests
 

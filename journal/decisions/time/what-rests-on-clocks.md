@@ -2,7 +2,8 @@
 
 **Two promises assume that at most f honest validators have wrong clocks: an entry's time, and the
 retention of idempotency keys.** The first had [a proof](../../reviews/attacking-the-clock-rules.md#why-no-rule-bears-more-than-f-wrong-clocks)
-that nobody but its author had read. The second had none. This page checks the one and gives the other.
+that lets uptimes run fast too. The second had none. This page checks the one and gives the other.
+[A review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) has checked both.
 
 Throughout, n = 3f + 1, and the validators are split into W with f + 1, and L and R with f each. A
 protocol must go on while R are dead. For other n, W has n − 2f members.
@@ -26,7 +27,7 @@ minutes, and why a false confirmation counts as a wrong clock.
 ## The retention of keys
 
 **Claim.** Take any gateway that forgets keys at some time after their retention T, as one with a
-bounded folder must, and that does so beside f dead validators. If the uptimes of f + 1 honest
+bounded folder must, and that does so beside f dead validators. If all clocks of f + 1 honest
 validators and of the gateway run fast, it can pay a key twice within T.
 
 **Proof.** In the first history all clocks are right, and R are dead. The key k is paid, and so many
@@ -37,6 +38,9 @@ In the second, all clocks of W and of the gateway run 2U/T times too fast. L lie
 first history at that speed, the application sends at that speed, each message takes so much less
 time, and R are slow. W and the gateway get the same inputs at the same readings of their own clocks.
 So the gateway pays k again, after only T/2. ∎
+
+That needs wrong wall clocks as well as fast uptimes. A third age, by the log's time, would bear fast
+uptimes beside right wall clocks. It would narrow the assumption, and could not remove it.
 
 **The rules need no more than that.** A key expires only when both of its ages have reached T (T6).
 Each beat has the votes of n − 2f honest validators, and took 10 s if the uptime of just one of them
