@@ -3,6 +3,7 @@
 Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/agreement/README.md) may have replaced the fix.
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
+- [False claims stall an overloaded cluster in one history of four (open)](false-claims-under-overload.md)
 - [A batch from before a lowered quota held its lane (partly open)](lowered-quota-holds-a-lane.md)
 - [A tiny mended batch costs far more than its size (partly open)](tiny-mended-batches.md)
 - [A validator 1.1 s away fell behind without end](distant-validator.md)

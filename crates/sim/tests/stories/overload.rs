@@ -105,14 +105,29 @@ fn an_overloaded_leader_whose_own_vote_is_needed_casts_it() {
 }
 
 /// An overloaded leader takes every owner's word for its certificates.
-#[test]
-fn false_claims_do_not_stop_an_overloaded_cluster() {
+fn waits_amid_false_claims(seed: u64) -> Waits {
     let liars = [3, 7, 10, 11, 14];
-    let mut market = Market::open(3, &liars);
+    let mut market = Market::open(seed, &liars);
     liars.iter().for_each(|liar| _ = market.cluster.lie(*liar, [Lie::Overclaim]));
     let waits = market.slow_down(0..VALIDATORS, 10.0).trade(30);
     assert!(market.cluster.lies_told()["overclaim"] > 10);
+    waits
+}
+
+#[test]
+fn false_claims_do_not_stop_an_overloaded_cluster() {
+    let waits = waits_amid_false_claims(3);
     assert!(waits.stall <= 6 * SECOND, "{waits:?}");
+}
+
+/// About one history in four stalls for longer, until an asynchronous view decides. This ends at the first.
+#[test]
+#[should_panic(expected = "known issue")]
+fn false_claims_stop_an_overloaded_cluster_for_six_seconds_at_most_in_every_history() {
+    for seed in 0..18 {
+        let waits = waits_amid_false_claims(seed);
+        assert!(waits.stall <= 6 * SECOND, "known issue: {waits:?} with seed {seed}");
+    }
 }
 
 #[test]
