@@ -43,6 +43,7 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [Testing the blocks' budget and offline reads](testing-old-blocks-and-offline-reads.md) | Nothing was lost. But no validator signed a checkpoint over archived rows, and an unfinished copy passed for the whole log. |
 | [Testing the deletions](testing-the-deletions.md) | The simpler plain router lost 40% on thin links, and the former is back. Legacy slots lost nothing, and their proof is mended. |
 | [Testing the fallback, the overload rules and shunning](testing-the-fallback-overload-and-shunning.md) | Nothing was lost and no honest peer was shunned. Starvation alone explains stalls of 10 s, and no timer outlasts it. |
+| [The last changes of 0.4.0, read and tried](the-last-changes-of-0.4.0.md) | The last changes for speed lost nothing and hung nowhere. One test of overload had passed only by its seed. |
 | [The manual, tried by a newcomer](the-manual-tried-by-a-newcomer.md) | The manual alone was enough for every task, though eleven things misled. The cut had weakened no guarantee, and eight facts were put back. |
 | [The promises of 0.4.0, checked from outside](the-promises-of-0.4.0.md) | The whole promise check ran to its end, with eight new cases. No case lost data or got a wrong answer. Two refusals were bugs, and one is open. |
 | [What became of the known issues of 190bdfcc](the-known-issues-of-190bdfcc.md) | What became of each of its 33 open bugs. Two redesigns ended eleven. |
