@@ -115,6 +115,11 @@ impl Truth {
         self.log.get(&slot)
     }
 
+    /// The newest block that an honest validator has announced, or has had on its disk at a start.
+    pub fn newest_block(&self) -> BlockNumber {
+        self.newest.0
+    }
+
     pub fn parked(&self) -> &[Parked] {
         &self.parked
     }

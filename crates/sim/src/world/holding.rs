@@ -2,7 +2,7 @@
 //! unless the batch is void, or is clean and in its whole log, or an earlier program has released it.
 //! Once its disk is harmed it may lack some shares, but then it must not say that it is restored (rule S7).
 
-use tidelog_core::{Header, Slot};
+use tidelog_core::{BlockNumber, Header, Slot};
 use tidelog_protocol::Write;
 use tidelog_store::{Held, Judged, Store};
 
@@ -50,7 +50,9 @@ impl World {
                 None => truth.is_unordered(&header.tip()) || truth.is_parked(&header.tip()),
             };
             assert!(
-                !is_owed || !matches!(store.chunk(header, slot.unwrap_or_default()), Ok(None)),
+                !is_owed
+                    || !matches!(store.chunk(header, slot.unwrap_or_default()), Ok(None))
+                    || (slot.is_none() && is_voided_after(truth.newest_block(), store, header)),
                 "validator {} has dropped its chunk of slot {slot:?}: {header:?}",
                 host.id
             );
@@ -117,6 +119,20 @@ impl World {
             host.id
         );
     }
+}
+
+/// Whether the blocks on this disk after the `known` one pass `header`, and neither park it nor give it a slot.
+/// A block settles a batch as soon as it is on the disk, which is before anybody announces it.
+fn is_voided_after(known: BlockNumber, store: &Store, header: &Header) -> bool {
+    let newest = store.blocks().newest_number().unwrap_or(known);
+    let read = |number| store.blocks().get(BlockNumber(number)).ok().flatten();
+    let Some(blocks) = (known.0 + 1..=newest.0).map(read).collect::<Option<Vec<_>>>() else {
+        return false;
+    };
+    blocks.iter().all(|full| full.slots().all(|(_, ordered)| ordered != header))
+        && blocks.last().is_some_and(|full| {
+            full.tip(header.lane).id() >= header.id() && full.parking.entry_of(header).is_none()
+        })
 }
 
 /// The slots that are released, or whose place in the whole log stands for a share (rule H11).
