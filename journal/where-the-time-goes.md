@@ -218,6 +218,8 @@ These are one run each. Other tenants took 4 to 5% of the median machine's proce
 - **The tail at the full load is of batches that are parked behind one on a thin carrier.** The quota of five batches a second for each lane spreads the 280 batches of a second over 114 lanes. So 6% go to links under 150 Mbps. Under 100 Mbps a certificate takes 760 ms at the median, and on thick links 360. We infer the parking from batches that had their certificates 1.2 to 2 s before their slots.
 - **Both suspects for the shards were innocent.** [Three other things](decisions/reading/shards-at-2-kb.md) were not.
 
+**`firms-128`, cut to 45 s, missed only its median,** with 615 ms against 600. Its p99 was 855 ms, its worst firm's 1,135 and its payee's 1,375. That run had experimental mends of the shards.
+
 **`liars-128` ends, and every promise holds.** Its p99 was 4,159 ms against 2,500, its longest wait 6,013 against 5,000, and the payee's p99 6,239 against 3,500. From 21 s on, the median was 1.2 to 1.8 s and the p99 under 2.7 s, whether the 42 lied or were silent.
 So the miss is the six seconds after the lies begin. The leader was a liar, and was replaced within 0.7 s. But the rotation then chose a validator in South America, which needed 1.3 to 2.1 s for each of seven blocks before it was replaced too. A rotation that knows who is well placed would change a rule of agreement, and was not tried.
 
@@ -247,10 +249,33 @@ These are one run each. The machines were noisier again: other tenants took 9 to
 
 Written before the run. What does release 0.4.0 do in each of the main job's files at full size, uncut, and does 2 KB keep its bounds at two thirds of the load? These runs change nothing any more. They are the figures of [the manual](../docs/performance.md), and the shards' machines are given up as the files need fewer.
 
+### The answer, for d18b68f1
+
+[The manual](../docs/performance.md#128-validators) has every run. Other tenants took 4% of the median machine's processors, and up to 53%. Some machines were of an older kind, without AVX-512. No answer was wrong.
+
+| | 100,000 of 2 KB, 15 to 60 s | `iso-128`, 15 to 90 s |
+| --- | --- | --- |
+| **until saved** | **1,024 / 1,784** | **1,456 / 8,576** |
+| the limit | 347 / 454 | 347 / 452 |
+| first offer until half of the machines have voted | 259 / 463 | 310 / 730 |
+| until the last has | 506 / 1,076 | 647 / 1,418 |
+| first offer until half of the machines have the block | 754 / 1,358 | 1,062 / 2,309 |
+| the block until two mirrors have its contents | 113 / 258 | 1,181 / 3,130 |
+| until all three have | 145 / 425 | 1,816 / 4,298 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 59%, 71% | 63%, 78% |
+| the uplink in use | 26%, 69% | 50%, 76% |
+
+- **100,000 payments of 2 KB a second keep both bounds.** We did not try a load between that and the full one.
+- **At the full load the largest firm needed a minute to work off its first seconds.** It brings 230 Mbps. Its gateway's machine was 80% busy and lost 10 to 33% of its processors meanwhile. In the four earlier runs that firm had kept up, and the gateway's policy has had one small change since (c31d07cd), so we cannot tell which is the cause. The other 39 firms had a p99 of 1.8 to 4.7 s.
+- **`peak-128` keeps its bound for saving, by 5 ms.** Its payee misses, which is not traced.
+- **The payees of `drop-128` waited for the tunnel.** Its one thread took 80 to 98% of a core at each mirror, at about 480 Mbps, and the log needs 530. We suspected the mirrors' new estimate, and ran 51499aa7 on the same machines. Its payee had a p99 of 18.9 s, against 22.4 and 15.1, with the tunnel at 95 to 99%. Saving was the same too, with a p99 of 1,807 ms against 1,887 and 1,783.
+
 ## What stands in the way
 
-No thread, disk or link of a typical machine was busy with payments of 250 bytes. So the next gains lie in how machines coordinate, in this order:
+The next gains lie in how machines coordinate, in this order:
 
-1. The drop's first seconds. The leader's view takes 1.2 s to fail, and a firm whose own link falls waits 4 to 6 s.
-2. With payments of 2 KB, mirrors that keep only half of what their shards' links could carry, and uplinks that overflow.
-3. The 190 ms of a good day that lie outside the way from the first offer to the block, and the 70 ms by which early tips stretch the lock round on robbed machines.
+1. The first seconds of the drop, and of lies. A leader's view takes 1.2 s to fail, the rotation does not know who is well placed, and a firm whose own link falls waits 4 to 6 s.
+2. With payments of 2 KB, the backlog of a cold start, which large firms and mirrors need 15 to 60 s to work off. After it, the quota of batches pushes load onto thin lanes, whose untested links state twice their speed.
+3. The 170 ms of a good day that lie outside the way from the first offer to the block.
+
+The measurements need better machines too. A gateway shares its machine with a validator, and the tunnel limits a mirror without shards.

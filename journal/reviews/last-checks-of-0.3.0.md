@@ -5,7 +5,7 @@ The code was frozen at 36de9b5a. Three mends came after that: gateways that liar
 ## Against 190bdfcc
 
 That release's lab starts no gateways, and today's needs options that it lacks. So one outside load generator drove both, over gRPC: an open, evenly paced load of 250 random bytes each, with 40 uneven topics. Waits count from when a payment was due, and are rounded up to 10 ms.
-[The figures](../../docs/performance.md#against-190bdfcc) are of three runs each, in turn.
+The figures, which `docs/performance.md` has at c7995528, are of three runs each, in turn.
 
 - **One gateway** had four cores and an ext4 disk, and four validators with ten times the default quota had the rest. The last 6 s of 12 count, so a rate over 250,000 is a backlog being cleared. At 50,000 a second the median fell from 190 to 60 ms. The p99 was 300, 330 and 300 ms before, and 110, 380 and 110 after.
 - **Ten validators** each had a gateway and a payee, on 200 Mbps with the kernel's TCP. The last 15 s of 25 count.

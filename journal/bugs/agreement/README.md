@@ -3,7 +3,6 @@
 Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/agreement/README.md) may have replaced the fix.
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
-- [False claims stall an overloaded cluster in one history of four (open)](false-claims-under-overload.md)
 - [A batch from before a lowered quota held its lane (partly open)](lowered-quota-holds-a-lane.md)
 - [A tiny mended batch costs far more than its size (partly open)](tiny-mended-batches.md)
 - [A validator 1.1 s away fell behind without end](distant-validator.md)
@@ -13,6 +12,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A validator that was often cut off got nothing into the log](offers-after-a-reconnect.md)
 - [After an outage, the search for blocks waited for a peer that stayed down](search-that-waited-for-a-dead-peer.md)
 - [An asynchronous view needed a stale cut](stale-cut-in-a-bare-quorum.md)
+- [False claims stall an overloaded cluster in one history of four](false-claims-under-overload.md)
 - [Liars could fill the ordering thread with signature checks](signature-checks-without-a-budget.md)
 - [One liar slowed backfilling to a block a second](liar-paces-backfilling.md)
 - [Submissions waited in silence for the retry cache](silent-wait-for-the-retry-cache.md)

@@ -5,13 +5,13 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
 - [A change of `agree` stopped a payee's statements](changed-agree-stopped-statements.md)
 - [A current page that was cut short](current-page-cut-short.md)
+- [A fallback kept its first reason](a-fallback-kept-its-first-reason.md)
 - [A follower never again asked a validator that had once only voted](follower-and-a-former-voter.md)
 - [A follower with a period misjudged errors](follower-with-a-period-misjudges-errors.md)
 - [A full page ended a stale read as if it were complete](full-page-hides-a-false-end.md)
 - [A gateway stopped reading when its only mirror had dropped the last slot read](only-mirror-dropped-the-last-slot.md)
 - [A large receipt never arrived on a thin link](large-receipts-on-a-thin-link.md)
 - [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
-- [A fallback kept its first reason](a-fallback-kept-its-first-reason.md)
 - [A late task split honest validators on a clean batch](late-task-splits-validators.md)
 - [A liar that trickled a receipt could hold a client for ever](liar-that-trickles.md)
 - [A limited read pointed past a slot that it had cut short](limited-read-skipped-the-rest-of-a-slot.md)

@@ -20,6 +20,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The manual's example of a pipeline hung](rust-example-of-the-manual-hung.md)
 - [The outside check waited for a lie that had no occasion](lie-without-an-occasion.md)
 - [The simulator blamed a validator for a message from before its recovery](simulator-blamed-a-message-from-before-a-recovery.md)
+- [The simulator called a void chunk lost](checker-lagged-behind-a-disk.md)
 - [The simulator distrusted a newest disk that came back after a wipe](simulator-distrusted-a-newest-disk.md)
 - [The simulator's audit missed a slot](simulator-missed-a-slot.md)
 - [The simulator's gateways forgot keys that a real folder keeps](simulator-forgot-keys-that-a-folder-keeps.md)
