@@ -62,6 +62,6 @@ On 2 Mbps with 1,000 payments a second, the longest stall was 3.1 s. On 0.7 Mbps
 
 - The story of clocks that are far ahead had passed by its seed. [The cause](../bugs/time/a-doubting-leader-left-its-view-alone.md) is mended.
 - The simulator again adds a seat back while its leaver holds batches. If the log then stands for want of the newcomer, the liars vote in its place until the leaver has gone. None of 480 seeds came to that, so a test of its own does.
-  In that test the leaver hands its batch on every 10 s of the stall, and its plain transaction ends up in the log six times.
+  In that test the leaver hands its batch on every 10 s of the stall, and its plain transaction ends up in the log six times. That is the simulator's own leaver, which neither waits for a lease to end nor has the next member search for the piece, as the real one does (rule H14).
 - Five known issues gained a test that is expected to fail.
 - `liars/stray-floods-16` and `liars/return-16` are new, and both missed their bounds. But the machine was saturated, and waits were over 2 s before any lie. So they have yet to show their issues. In the simulator, five validators that return without lying cost no wait over 1.3 s.

@@ -65,4 +65,6 @@ In the dealer's model, with 24 shards, a backlog and last chunks up to 2 s late:
 | with a queue of 1.0 s, and three new estimates among the four | 69, 1,772, 2,026 | 11.4 s |
 | with a queue of 2.5 s, and the same | 38, 699, 95 | 7.3 s |
 
+At 32 validators it gains nothing. In `shards-32` the payee's p99 was [the same within the spread](../../measurements/the-release-against-earlier-ones.md), and 0.3 to 0.5 s worse with the first ten seconds included.
+
 [Where the time goes](../../where-the-time-goes.md) has the runs of the finished change.
