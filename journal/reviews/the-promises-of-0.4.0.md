@@ -56,3 +56,8 @@ Each case now has a session of its own, and the longest start first. The ordeals
 
 - A payee that reads whole batches gives up for a minute if it gets too few slots for 3 s. In `fallback` that happened beside a paused and a cut-off mirror, and a payment took 71 s to show. Why those 3 s were slow was not traced. Two such rests in a row would miss the case's 90 s.
 - `reading_whole_batches` can stay 1 for up to a minute after the signers are back, because a gateway forgets the range of a finished read only then. It stayed for 43 and 46 s.
+
+## After the last change to the product
+
+The whole check ran once more on the release build of 213b437f, with the new seed 2522214466, beside a run of all tests. It took 1,178 s.
+All 100 cases ended, 107 rows held and none broke, and the judge noticed all 129 forgeries. N55 stayed untested, since it needs `--lab`.
