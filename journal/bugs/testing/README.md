@@ -7,6 +7,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A fuzzer held a liar to the disk that it had forged](fuzzer-held-a-liar-to-its-disk.md)
 - [A large upload never got through a thin link](large-upload-on-a-thin-link.md)
 - [A test found a port in use that it had closed](test-ports-in-use.md)
+- [A test of sealing paid within the lease](test-paid-within-the-clear-lease.md)
 - [A test restarted a validator whose folder was still locked](test-restart-in-one-process.md)
 - [A test took the quorum away, and failed on the warning](test-that-took-the-quorum-away.md)
 - [A test's client hung up on many small frames](test-client-and-small-frames.md)

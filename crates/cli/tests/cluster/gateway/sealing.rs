@@ -244,6 +244,8 @@ async fn a_cluster_that_pays_in_the_clear_seals_from_the_charter_that_lists_part
     let flags =
         Vec::from_iter(names.flat_map(|it| new_key(&cluster, it, &format!(".tidelog/{it}"))));
     cluster.change_charter(&Vec::from_iter(flags.iter().map(String::as_str)));
+    // Until it has heard of the charter, its lease lets it pay in the clear for up to 5 s (rule Y2).
+    app.until_metric("epoch", 1).await;
     assert_eq!(app.pay("sealed", "?topic=bob", "MARKER").await["readers"], json!(["bob"]));
     let paid = load.end().await;
     let (_other, other) = start_in(&cluster, "other", 1, &OTHER_FIRM);
