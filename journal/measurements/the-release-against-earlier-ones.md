@@ -1,12 +1,12 @@
 # The release against earlier ones
 
-Three comparisons were planned for release 0.4.0. One is sound, one was spoiled by the host, and one was not run.
+Three comparisons were made for release 0.4.0. Two are sound, and one was spoiled by the host.
 
 - **The change to shards made no difference beyond the spread of `shards-32`.** Each side missed the payee's bound in one run of three.
 - **The runs against 0.3.0 do not show which release is faster on a sound machine.** The host took 38 to 60% of the processors in eleven runs of twelve, and all twelve missed a bound.
-- **The first version, 84a566a7, was not timed against this release.**
+- **Against the first version, on `third-slow-16`, the p50 is 24% lower and the p99 in the drop 9% lower.** The longest stall is 2.8 times as long, and a run takes 38% more processor time.
 
-The five promises held in all eighteen runs, and no payment was left unsaved.
+The five promises held in all twenty-four runs, and no payment was left unsaved.
 
 ## Method
 
@@ -17,7 +17,7 @@ cargo build --release --locked -p tidelog -p tidelog-lab
 target/release/tidelog-lab run scenarios/mirrors/shards-32.toml --links kernel --data /dev/shm --out out
 ```
 
-Both builds of the second comparison had `CARGO_PROFILE_RELEASE_DEBUG=0`, which leaves out the line tables.
+The builds of the second and third comparisons had `CARGO_PROFILE_RELEASE_DEBUG=0`, which leaves out the line tables.
 
 Times are in ms, and bold figures miss their bound. A figure with a bound is over that bound's window, and the others are over the whole load. *Stolen* is the share of the processors that the host gave to other tenants during the load, and a run with over 10% says little. *Cores* is the machine's busy share less the stolen one, times 32, so it includes the lab. Each cell has its runs in order.
 
@@ -76,6 +76,34 @@ The run with 8% stolen lost over 10% in 20 of its 100 seconds, so it is not soun
 
 Starved of processors, 0.4.0 kept up with the load in five runs of six and 0.3.0 in none, and its p99 was lower in every pair. That is a hint and no measured gain: the theft was not controlled, and 0.4.0 lost less to it in five pairs of six. [The last sound comparison](spreading-and-sealing-against-0.3.0.md) is of an earlier commit, and this one should be repeated on a quiet host.
 
-## Against the first version: not run
+## Against the first version: `speed/third-slow-16`
 
-There was no time left for 84a566a7 on `speed/third-slow-16` and `speed/steady-16`. Both files are unchanged since that commit. Whoever runs them should use `--links user` on both sides. That commit's kernel links need `netem` for distance and run with no delays without it, while today's have a delay line of their own.
+The first version is 84a566a7, and a622ee27 is release 0.4.0. Six of 16 validators drop from 200 to 10 Mbps from 20 to 80 s, under 60,600 transactions a second.
+
+```sh
+CARGO_PROFILE_RELEASE_DEBUG=0 cargo build --release --locked --bin tidelog --bin tidelog-lab
+target/release/tidelog-lab run scenarios/speed/third-slow-16.toml --links user --data /dev/shm --out "$(mktemp -d)/out"
+```
+
+Both sides used `--links user`, because the first version's kernel links need `netem` for distance and run with no delays without it. Here the stolen share is from `/proc/stat` before and after the lab's whole run. The processor time is the host's count for the whole machine over the same span, so it includes the lab.
+
+| | 84a566a7 | a622ee27 | bound |
+| --- | --- | --- | --- |
+| stolen, % | 0.0, 0.0, 0.0 | 0.0, 0.1, 0.7 | |
+| payments saved a second, 20-80 s | 59,731, 59,830, 59,613 | 59,417, 59,438, 59,476 | 57,000 |
+| their p99, 30-80 s | 1,639, 1,639, 1,623 | 1,479, 1,495, 1,503 | 3,000 |
+| the worst slow validator's p99, 30-80 s | 1,879, 1,839, 1,823 | 1,607, 1,631, 1,671 | 6,000 |
+| the fast validators' lag, until 80 s | 1,120, 574, 935 | 542, 430, 417 | 5,000 |
+| longest stall, from 5 s | 350, 370, 450 | 760, 1,520, 1,020 | 4,000 |
+| saved a second | 60,042, 60,034, 60,024 | 60,268, 60,271, 60,264 | |
+| p50 | 1,079, 1,055, 1,071 | 803, 811, 839 | |
+| p99 | 2,783, 2,767, 2,655 | 2,767, 3,071, 2,847 | |
+| processor time, s | 1,305, 1,172, 1,152 | 1,613, 1,604, 1,615 | |
+
+All six runs met every bound, and the lab reported no bottleneck. By the medians:
+
+- **Better, with ranges apart:** the p50 by 24%, the p99 in the drop by 9%, the worst slow validator's by 11%, and the lag by half.
+- **Worse, with ranges apart:** the longest stall, 1,020 against 370 ms, the processor time by 38%, and the rate in the drop by 0.5%. The causes were not traced.
+- **No better:** the p99 of the whole load, 2,847 against 2,767 ms, with ranges that overlap.
+
+Each commit ran under its own lab, with its own model of the links, so the differences are not the validators' alone. The load is fixed, so these runs do not show either version's capacity. `speed/steady-16` was not run.
