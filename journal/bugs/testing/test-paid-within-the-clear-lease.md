@@ -5,4 +5,4 @@
 It paid as soon as the charter's command had returned. In that run the gateway heard of the new epoch 180 ms after the validators had entered it. We infer that it first sent the payment in the clear, in a batch that did not count, and then sealed it.
 Its lease allows that for 5 s after the handover, as [the manual says](../../../docs/upgrading.md). The test's other gateway cannot have done so, since it has no lease at its start, and its driver takes up the client's charters before each request.
 
-The test now waits until the gateway has the epoch. `a_gateway_that_has_missed_the_first_list_of_parties_takes_no_payment_in_the_clear` covers the time after the lease.
+The test now waits until the gateway has the epoch. An independent review agreed, and found a gap: no test shows that a lease ends after 5 s. The gateway of `a_gateway_that_has_missed_the_first_list_of_parties_takes_no_payment_in_the_clear` never holds one.
