@@ -1,6 +1,5 @@
 //! The HTTP/JSON routes. docs/gateway.md describes them for people, and `openapi.json` for programs.
 
-use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,17 +10,16 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::{Value, json};
-use tidelog_client::Select;
-use tidelog_core::{Disclosure, MAX_TRANSACTION_BYTES, Position, Receipt, Slot, Timestamp};
+use tidelog_core::{MAX_TRANSACTION_BYTES, Position, Receipt, Slot, Timestamp};
 use tidelog_listener::{Charge, problem_with};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 
+use super::http_reads;
 use super::listener::{Permit, require};
+use super::parameters::Parameters;
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
 use super::shared::Shared;
 use crate::Refusal;
@@ -29,17 +27,11 @@ use crate::audit::{Fate, Subject, Trail};
 use crate::key_header::idempotency_key;
 use crate::payments::{Payments, Reason, Status, Wait};
 use crate::proofs::{PROOF_BYTES, Verdict};
-use crate::reads::{self, Page, Start, Wanted};
 use crate::rights::Right;
 
 /// How long a payment's request waits for its outcome.
 const TIMEOUT: Duration = Duration::from_secs(15);
-/// After this, a read that has found little so far is answered with that, unless it has yet to become current.
-const SEARCH_TIME: Duration = Duration::from_secs(10);
-/// The most that a read may ask to wait for an entry.
-const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const JSON_LINES: &str = "application/x-ndjson";
-const DEFAULT_LIMIT: u64 = 1000;
 /// The header in which an answer names its key, with all but the unreserved characters of RFC 3986 percent-encoded.
 const KEY_HEADER: &str = "tidelog-key";
 const DEADLINE_HEADER: &str = "tidelog-not-after";
@@ -50,7 +42,7 @@ fn described_routes() -> [(&'static str, MethodRouter<Arc<Shared>>); 11] {
     [
         ("/v1/transactions", post(submit).get(transaction_in_query).delete(transaction_in_query)),
         ("/v1/transactions/{*key}", get(transaction_in_path).delete(transaction_in_path)),
-        ("/v1/log", get(read)),
+        ("/v1/log", get(http_reads::read)),
         ("/v1/receipts/{slot}/{index}", get(receipt)),
         ("/v1/statements", get(statement)),
         ("/v1/verify", post(verify)),
@@ -105,47 +97,6 @@ impl<'a> Transaction<'a> {
         let readers = status.readers(&payments.readers);
         Ok(Self { state: Some(state), position, reason, time, not_after, readers, receipt })
     }
-}
-
-#[derive(Serialize)]
-struct Entry {
-    slot: Slot,
-    index: u32,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    time: Option<String>,
-    data: String,
-    topics: Vec<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    payer: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    account: Option<u16>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    not_after: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    disclosure: Option<Disclosure>,
-}
-
-#[derive(Serialize)]
-struct Unreadable {
-    #[serde(flatten)]
-    position: Position,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    time: Option<String>,
-    payer: Option<String>,
-    account: Option<u16>,
-    topics: Vec<String>,
-    reason: Option<&'static str>,
-}
-
-#[derive(Serialize)]
-struct Entries {
-    entries: Vec<Entry>,
-    unreadable: Vec<Unreadable>,
-    next: Slot,
-    retrieved: Slot,
-    current: bool,
 }
 
 async fn submit(
@@ -281,95 +232,6 @@ fn lost_key() -> Refusal {
     Refusal::Invalid("the URL names no key; name it as in `/v1/transactions?key=K`".into())
 }
 
-async fn read(
-    State(shared): State<Arc<Shared>>,
-    Extension(permit): Extension<Permit>,
-    RawQuery(query): RawQuery,
-) -> Result<Json<Entries>, Refusal> {
-    require(&permit, Right::Read)?;
-    let query = Parameters::new(
-        query,
-        &["from", "limit", "topic", "current", "since", "until", "unsigned", "payer", "wait"],
-    )?;
-    let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
-    // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
-    // refuses it: 323 of 323 were answered in steady-16, and 7 of 16 in third-slow-16. Its latency was not
-    // measured. Turn it on to conclude that something is not in the log. See
-    // journal/decisions/reading/read-barriers.md.
-    let must_be_current = query.one("current")?.unwrap_or(false);
-    let wait = query.one::<humantime::Duration>("wait")?.map_or(Duration::ZERO, Into::into);
-    if wait > LONGEST_WAIT {
-        return Err(Refusal::Invalid(format!("parameter `wait`: give at most {LONGEST_WAIT:?}")));
-    }
-    let (start, wait_until) = (query.one("from")?.unwrap_or(Start::Oldest), Instant::now() + wait);
-    let select = Select {
-        since: query.time("since")?,
-        until: query.time("until")?,
-        topic: query.one::<String>("topic")?.map(Into::into),
-        current: must_be_current,
-        unsigned: query.one("unsigned")?.unwrap_or(false),
-        ..Select::default()
-    };
-    let mut wanted = Wanted { select, payer: query.one("payer")? };
-    wait_for_room(&permit).await?;
-    let _place = permit.role().begin_read()?;
-    wanted.select.from = shared.reads.slot_of(start).await?;
-    shared.reads.update_prefix(&wanted, limit).await;
-    // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let cursor = shared.reads.resume(wanted, limit)?;
-    let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
-    let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
-    while !cursor.overflows(limit) {
-        let may_end = if must_be_current { cursor.is_current() } else { cursor.has_advanced() };
-        let more = if has_read && may_end {
-            timeout_at(end, cursor.advance()).await.unwrap_or(Ok(false))?
-        } else {
-            cursor.advance().await?
-        };
-        has_read = true;
-        if !more {
-            break;
-        }
-    }
-    cursor.wait_for_entries(wait_until).await?;
-    cursor.stop_reading();
-    if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
-    let Page { entries, unreadable, next, retrieved, current } = cursor.page(limit);
-    shared.metrics.entries_read.inc_by(entries.len() as u64);
-    let entries = reads::with_times(&entries).map(|(entry, time)| {
-        let (payer, key) = reads::payer_and_key(entry).unzip();
-        let (data, topics) = (STANDARD.encode(entry.data()), reads::topics(entry));
-        Entry {
-            slot: entry.position.slot,
-            index: entry.position.index,
-            time,
-            data,
-            topics,
-            payer,
-            account: entry.account().map(|it| it.0),
-            key,
-            not_after: entry.not_after().map(|it| it.to_string()),
-            disclosure: entry.disclosure(),
-        }
-    });
-    let unreadable = reads::with_times(&unreadable).map(|(it, time)| Unreadable {
-        position: it.position,
-        time,
-        payer: it.payer().map(String::from),
-        account: it.account().map(|it| it.0),
-        topics: reads::topics(it),
-        reason: it.reason().map(|it| it.name()),
-    });
-    let unreadable = unreadable.collect();
-    Ok(Json(Entries {
-        entries: entries.collect(),
-        unreadable,
-        next: next.slot,
-        retrieved,
-        current,
-    }))
-}
-
 async fn receipt(
     State(shared): State<Arc<Shared>>,
     Extension(permit): Extension<Permit>,
@@ -445,47 +307,6 @@ async fn metrics(
     require(&permit, Right::Monitor)?;
     let content_type = prometheus_client::encoding::prometheus_text::CONTENT_TYPE;
     Ok(([(header::CONTENT_TYPE, content_type)], shared.render_metrics()))
-}
-
-/// A query. Unknown names are refused, since a mistyped `topic` or `current` would change an answer.
-struct Parameters(Vec<(String, String)>);
-
-impl Parameters {
-    fn new(query: Option<String>, names: &[&str]) -> Result<Self, Refusal> {
-        let query = query.unwrap_or_default();
-        // The parser below would put a replacement character in, and so make one topic of two.
-        if percent_encoding::percent_decode_str(&query).decode_utf8().is_err() {
-            return Err(Refusal::Invalid("a parameter must be percent-encoded UTF-8".into()));
-        }
-        let pairs: Vec<_> = form_urlencoded::parse(query.as_bytes()).into_owned().collect();
-        let Some((unknown, _)) = pairs.iter().find(|(name, _)| !names.contains(&&name[..])) else {
-            return Ok(Self(pairs));
-        };
-        let names = names.join(", ");
-        Err(Refusal::Invalid(format!("there is no parameter `{unknown}`; this path takes {names}")))
-    }
-
-    fn all(&self, name: &str) -> Vec<String> {
-        self.0.iter().filter(|(it, _)| it == name).map(|(_, value)| value.clone()).collect()
-    }
-
-    /// A `+` that was not percent-encoded has become a space, and can only have been that of the zone.
-    fn time(&self, name: &str) -> Result<Option<Timestamp>, Refusal> {
-        let mend = |text: String| match text.rsplit_once(' ') {
-            Some((start, zone)) if start.contains(':') => (name.into(), format!("{start}+{zone}")),
-            _ => (name.into(), text),
-        };
-        Self(self.all(name).into_iter().map(mend).collect()).one(name)
-    }
-
-    fn one<T: FromStr<Err: ToString>>(&self, name: &str) -> Result<Option<T>, Refusal> {
-        let wrong = |problem: String| Refusal::Invalid(format!("parameter `{name}`: {problem}"));
-        match &self.all(name)[..] {
-            [] => Ok(None),
-            [value] => value.parse().map(Some).map_err(|error: T::Err| wrong(error.to_string())),
-            _ => Err(wrong("give it only once".into())),
-        }
-    }
 }
 
 #[cfg(test)]

@@ -1,11 +1,15 @@
 //! The port that applications use: HTTP and gRPC on one socket.
 
 mod access;
+mod failed;
 mod grpc;
+mod grpc_reads;
 mod health;
 mod http;
+mod http_reads;
 mod intake;
 mod listener;
+mod parameters;
 mod recorder;
 mod role;
 mod room;
