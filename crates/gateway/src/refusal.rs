@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use tidelog_client::STALE_FILE_ADVICE;
 use tidelog_core::{MAX_TRANSACTION_BYTES, SealError, Sealed, Slot, Timestamp};
-use tidelog_listener::{Denial, problem};
+use tidelog_listener::{Denial, problem_with};
 use tonic::Code;
 
 use crate::rights::Right;
@@ -200,6 +200,11 @@ pub enum Refusal {
     BeforeSigning,
     #[error("{0}; put the party's keys in the gateway's view.keys, and try again")]
     Unopened(String),
+    #[error(
+        "discard what reads by topic have given from slot {0} on, and read again from there: it rested on \
+         signers that have lied together with a payer"
+    )]
+    Misled(Slot),
     #[error("the cluster gives no verified answer; try again later. The reason: {0}")]
     Cluster(String),
     #[error(
@@ -228,6 +233,7 @@ impl Refusal {
             Self::UnknownKey | Self::UnknownPath | Self::NoReceipt(_) => {
                 (StatusCode::NOT_FOUND, Code::NotFound)
             }
+            Self::Misled(_) => (StatusCode::CONFLICT, Code::DataLoss),
             Self::Method => (StatusCode::METHOD_NOT_ALLOWED, Code::Unimplemented),
             Self::NoToken => (StatusCode::UNAUTHORIZED, Code::Unauthenticated),
             Self::Foreign | Self::NoRight(_) => (StatusCode::FORBIDDEN, Code::PermissionDenied),
@@ -270,6 +276,7 @@ impl From<tidelog_client::Error> for Refusal {
     fn from(error: tidelog_client::Error) -> Self {
         match error {
             tidelog_client::Error::BeforeSigning => Self::BeforeSigning,
+            tidelog_client::Error::Misled(slot) => Self::Misled(slot),
             tidelog_client::Error::LacksViewKey { .. } | tidelog_client::Error::NoViewKeys(_) => {
                 Self::Unopened(error.to_string())
             }
@@ -309,13 +316,21 @@ impl From<Denial> for Refusal {
 
 impl From<Refusal> for tonic::Status {
     fn from(refusal: Refusal) -> Self {
-        Self::new(refusal.codes().1, refusal.to_string())
+        let mut status = Self::new(refusal.codes().1, refusal.to_string());
+        if let Refusal::Misled(slot) = refusal {
+            status.metadata_mut().insert("tidelog-slot", slot.0.into());
+        }
+        status
     }
 }
 
 /// An RFC 9457 problem document.
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
-        problem(self.status(), &self.to_string())
+        let mut members = serde_json::Map::new();
+        if let Self::Misled(slot) = self {
+            members.insert("slot".into(), slot.0.into());
+        }
+        problem_with(self.status(), &self.to_string(), members)
     }
 }
