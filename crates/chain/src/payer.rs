@@ -61,9 +61,10 @@ pub enum Output {
 }
 
 /// Where a copy stands in its chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Role {
     /// Its folder was empty or its history too short, and it has not read the chain yet. It should be given no key.
+    #[default]
     Starting,
     /// It reads the chain, and takes over when it is given a key.
     Standby,
@@ -358,7 +359,7 @@ impl Payer {
     pub fn role(&self) -> Role {
         if self.writer.counter_after(self.term()).is_none() {
             Role::CutOff
-        } else if self.is_starting || !self.reader.horizon.is_reached(self.running_time) {
+        } else if self.is_starting() {
             Role::Starting
         } else if self.back_off.yields(self.now) {
             Role::Yielding
@@ -367,6 +368,11 @@ impl Payer {
         } else {
             Role::Standby
         }
+    }
+
+    /// Whether its history may lack keys that are still kept, also if it is cut off.
+    pub fn is_starting(&self) -> bool {
+        self.is_starting || !self.reader.horizon.is_reached(self.running_time)
     }
 
     /// The end of the chain as far as it has been read, once an empty folder knows where to begin.

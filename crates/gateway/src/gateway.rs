@@ -222,6 +222,7 @@ fn start_paying(
     Ok((
         Payments {
             application: Application::unique(),
+            client: client.clone(),
             driver,
             chain_end,
             clear_lease: ClearLease::start(client),

@@ -1,12 +1,13 @@
 //! Paying, and asking about a payment: what HTTP and gRPC have in common.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::gauge::Gauge;
 use serde::Serialize;
 use tidelog_chain::{KeyHash, Request, Role, Verdict};
-use tidelog_client::check_key;
+use tidelog_client::{Client, check_key};
 use tidelog_core::{Envelope, Position, Receipt, Sealed, Slot, Timestamp};
 use tidelog_daemon::DiskWatch;
 use tokio::sync::{oneshot, watch};
@@ -15,14 +16,14 @@ use tokio::time::{timeout, timeout_at};
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
 use crate::clear_lease::ClearLease;
-use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled};
+use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled, Vetting};
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
 use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
-use crate::request::{self, repeats};
+use crate::request::{self, Draft, is_party, repeats};
 
 /// How long a single request waits for the chain to be read.
 const READ_WAIT: Duration = Duration::from_secs(5);
@@ -40,6 +41,7 @@ const OFFER_AGAIN: Duration = Duration::from_millis(10);
 #[derive(Clone)]
 pub struct Payments {
     pub application: Application,
+    pub client: Client,
     pub driver: Handle,
     pub chain_end: ChainEnd,
     pub clear_lease: ClearLease,
@@ -180,10 +182,11 @@ impl Payments {
         (to, topics): (&[String], &[String]),
         data: &[u8],
         not_after: Option<Timestamp>,
-    ) -> Result<Request, Refusal> {
+    ) -> Result<Draft, Refusal> {
         self.check_key(key)?;
-        self.readers.check_payees(to)?;
-        request::draft(key, to.iter().chain(topics), data, not_after)
+        let request = request::draft(key, to.iter().chain(topics), data, not_after)?;
+        let unlisted = to.iter().filter(|name| !is_party(&self.client.cluster(), name));
+        Ok(Draft { request, unlisted: unlisted.cloned().collect() })
     }
 
     /// Whether an earlier release has taken just this text as a key.
@@ -197,18 +200,18 @@ impl Payments {
         refusal.map_or(Ok(()), |error| Err(Refusal::Invalid(error.to_string())))
     }
 
-    /// Takes the new keys among `requests`, and answers the settled ones.
+    /// Takes the new keys among `drafts`, and answers the settled ones.
     pub async fn accept(
         &self,
-        requests: Vec<Request>,
+        drafts: Vec<Draft>,
         wait: Wait,
         sequence: Option<&Sequence>,
     ) -> Result<Accepted, Refusal> {
-        let Some(import) = &self.import else { return self.offer(requests, wait, sequence).await };
-        let (mut offered, mut earlier) = (Vec::with_capacity(requests.len()), Vec::new());
+        let Some(import) = &self.import else { return self.offer(drafts, wait, sequence).await };
+        let (mut offered, mut earlier) = (Vec::with_capacity(drafts.len()), Vec::new());
         let mut turn = Turn::default();
         let has_refused = |earlier: &[(usize, Reply)]| matches!(earlier.last(), Some((_, Err(_))));
-        for (place, request) in requests.into_iter().enumerate() {
+        for (place, Draft { request, unlisted }) in drafts.into_iter().enumerate() {
             if sequence.is_some() && has_refused(&earlier) {
                 earlier.push((place, Err(Refusal::Skipped.into())));
                 continue;
@@ -218,10 +221,10 @@ impl Payments {
             let answers =
                 |known: earlier::Known| known.answers(request.envelope()).then_some(known.fate);
             match known.map(|known| known.map(answers)) {
-                Ok(None) => offered.push(request),
+                Ok(None) => offered.push(Draft { request, unlisted }),
                 Ok(Some(Some(Fate::Signed(envelope)))) => {
                     match request::redraft(&envelope, request.envelope()) {
-                        Ok(request) => offered.push(request),
+                        Ok(request) => offered.push(Draft { request, unlisted }),
                         Err(refusal) => earlier.push((place, Err(refusal.into()))),
                     }
                 }
@@ -245,15 +248,16 @@ impl Payments {
     /// The same, for keys that are the chain's to answer.
     async fn offer(
         &self,
-        requests: Vec<Request>,
+        drafts: Vec<Draft>,
         wait: Wait,
         sequence: Option<&Sequence>,
     ) -> Result<Accepted, Refusal> {
-        if requests.is_empty() {
+        if drafts.is_empty() {
             return Ok(Accepted::nothing());
         }
-        let (since, requests) = (Instant::now(), Arc::new(requests));
-        let offered = self.hand_over(&requests, wait, sequence).await;
+        let (since, vetting) = (Instant::now(), self.vet(&drafts).await);
+        let requests = Arc::new(Vec::from_iter(drafts.into_iter().map(|it| it.request)));
+        let offered = self.hand_over(&requests, vetting, wait, sequence).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
@@ -272,17 +276,52 @@ impl Payments {
         Ok(Accepted { replies, settled, since, earlier: Vec::new() })
     }
 
+    /// Finds those of `drafts` that must be refused if their keys are new. This gateway's charter
+    /// and its history may both be old, so a refusal is final only once both are proven current.
+    async fn vet(&self, drafts: &[Draft]) -> Vetting {
+        let started = self.driver.condition().ok().filter(|it| !it.is_starting);
+        let read_until = started.map_or(Slot(0), |it| it.next_slot);
+        let find = || {
+            let cluster = self.client.cluster();
+            let objection = |(place, it): (_, &Draft)| Some((place, it.objection(&cluster)?));
+            BTreeMap::from_iter(drafts.iter().enumerate().filter_map(objection))
+        };
+        let mut objections = find();
+        if !objections.is_empty() {
+            match self.become_current().await {
+                Ok(()) => objections = find(),
+                Err(doubt) => objections.values_mut().for_each(|it| it.clone_from(&doubt)),
+            }
+        }
+        Vetting { read_until, objections: Arc::new(objections) }
+    }
+
+    /// Succeeds once the gateway knows every charter that was in force before this call, and every
+    /// key that had counted. One barrier proves both, since only the newest epoch can sign it.
+    async fn become_current(&self) -> Result<(), Refusal> {
+        let read = async { self.driver.catch_up(self.chain_end.fresh().await?).await.ok() };
+        match timeout(READ_WAIT, read).await {
+            Ok(Some(())) => Ok(()),
+            _ => Err(Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot)),
+        }
+    }
+
     async fn hand_over(
         &self,
         requests: &Arc<Vec<Request>>,
+        vetting: Vetting,
         wait: Wait,
         sequence: Option<&Sequence>,
     ) -> Result<Offered, Refusal> {
-        let started = self.driver.condition().ok().filter(|it| it.role != Role::Starting);
-        let read_until = started.map_or(Slot(0), |it| it.next_slot);
         self.await_lease(requests, wait).await?;
-        let offer =
-            || self.driver.offer(self.application, requests.clone(), sequence.cloned(), read_until);
+        let offer = || {
+            self.driver.offer(
+                self.application,
+                requests.clone(),
+                sequence.cloned(),
+                vetting.clone(),
+            )
+        };
         self.patiently(wait, offer).await
     }
 
@@ -312,7 +351,7 @@ impl Payments {
         if let Some(name) = self.name_in_chain(key).await? {
             let requests = Arc::new(vec![request::cancellation(&name)?]);
             let Offered { mut answers, settled, .. } =
-                self.hand_over(&requests, Wait::Briefly, None).await?;
+                self.hand_over(&requests, self.vet(&[]).await, Wait::Briefly, None).await?;
             answers.remove(0).map_err(|refusal| *refusal)?;
             if let Ok(Err(_)) = timeout_at(give_up_at, settled).await {
                 return Err(self.driver.why_dropped());
@@ -429,11 +468,7 @@ impl Payments {
         if let Some(known) = ask().await? {
             return Ok(known);
         }
-        let read = async { self.driver.catch_up(self.chain_end.fresh().await?).await.ok() };
-        let refusal = match timeout(READ_WAIT, read).await {
-            Ok(Some(())) => Refusal::UnknownKey,
-            _ => Refusal::Behind(self.driver.condition().map_err(Refusal::Halted)?.next_slot),
-        };
+        let refusal = self.become_current().await.err().unwrap_or(Refusal::UnknownKey);
         ask().await?.ok_or(refusal)
     }
 
@@ -494,7 +529,7 @@ impl Payments {
                     self.driver.wait_for(|it| it.role != Role::Starting).await?;
                 }
                 (Err(starting @ Refusal::Starting(_)), Wait::Briefly) => {
-                    let started = self.driver.wait_for(|it| it.role != Role::Starting);
+                    let started = self.driver.wait_for(|it| !it.is_starting);
                     timeout(READ_WAIT, started).await.map_err(|_| starting)??;
                 }
                 (result, _) => return result,

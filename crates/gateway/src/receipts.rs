@@ -15,8 +15,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use lru::LruCache;
 use parking_lot::Mutex;
-use tidelog_client::{Chains, Client};
-use tidelog_core::{Batch, OrderProof, Pages, Proof, Receipt, Slot};
+use tidelog_client::{Chains, Client, Reason};
+use tidelog_core::{Batch, Meaning, OrderProof, Pages, Position, Proof, Receipt, Slot};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::task::{JoinHandle, spawn_blocking};
 
@@ -98,10 +98,33 @@ impl Receipts {
         Self { wanted: Arc::default(), reading, fetching, ..self.clone() }
     }
 
+    /// With its disclosure, unless it is in the clear or its sealing is broken.
     pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
+        let (mut receipt, cluster) = (self.cut(record).await?, self.client.cluster());
+        if let Ok(Meaning::Sealed(account, sealed, _)) = receipt.meaning() {
+            let mut opener = self.client.view_keys().opener(&cluster);
+            receipt.disclosure = match opener.open(record.position, account, &sealed)? {
+                Ok(opened) => Some(opened.disclosure),
+                Err(Reason::Broken) => None,
+                // Any view key of its own party would open the payment, or name the one that does.
+                Err(Reason::Foreign) => {
+                    let lack = "the view key of this gateway's own party is missing";
+                    return Err(Refusal::LacksViewKey(lack.into()));
+                }
+            };
+        }
+        Ok(receipt)
+    }
+
+    async fn cut(&self, record: Record) -> Result<Receipt, Refusal> {
         let position = record.position;
         let coded = self.coded(record).await?;
         let Coded { order, batch, pages } = &*coded;
+        // Under an earlier list of parties, a sound payment would pass for a broken one.
+        if order.acks.iter().any(|it| it.epoch > self.client.cluster().epoch()) {
+            let why = "the gateway has yet to learn of the charter under which this key was paid";
+            return Err(Refusal::Interrupted(why.into()));
+        }
         let transaction = batch.transactions().nth(position.index as usize);
         let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
         let Some((transaction, pages)) = transaction.zip(pages) else {
@@ -113,15 +136,8 @@ impl Receipts {
         // A slice would keep the whole batch in memory.
         let (transaction, proof) =
             (Bytes::copy_from_slice(transaction), Proof::Pages { order: order.clone(), pages });
-        let mut receipt = Receipt {
-            slot: position.slot,
-            index: position.index,
-            transaction,
-            proof,
-            disclosure: None,
-        };
-        self.client.view_keys().disclose(&self.client.cluster(), &mut receipt)?;
-        Ok(receipt)
+        let Position { slot, index } = position;
+        Ok(Receipt { slot, index, transaction, proof, disclosure: None })
     }
 
     async fn coded(&self, record: Record) -> Result<Arc<Coded>, Refusal> {

@@ -83,7 +83,7 @@ pub enum Refusal {
     Busy,
     #[error(
         "more is offered than the log takes, so this payment would wait until the gateway's \
-         --deadline cancelled it; its key is unused, so try again shortly"
+         --deadline cancelled it; try again shortly with the same key"
     )]
     Overloaded,
     #[error(

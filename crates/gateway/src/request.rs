@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::Message;
 use tidelog_chain::Request;
-use tidelog_core::{Envelope, PaymentError, Rules, SealError, Timestamp};
+use tidelog_core::{Cluster, Envelope, PaymentError, Rules, SealError, Timestamp, Verifier};
 use tidelog_listener::grpc::{count, decode};
 
 use crate::{Refusal, api};
@@ -63,8 +63,33 @@ pub(crate) fn draft<'a>(
     request(Envelope::payment_by(not_after, key.as_bytes(), topics, data))
 }
 
-/// Succeeds if the charter's `rules` let `request` be paid. That is asked only of a new key, since a
-/// retry must get its answer whatever has changed since.
+/// A payment that is well formed. Whether the charter lets it be paid is still open.
+pub struct Draft {
+    /// What is offered to the driver.
+    pub request: Request,
+    /// The names in its `to` that no charter was known to list when it came.
+    pub unlisted: Vec<String>,
+}
+
+impl Draft {
+    /// Why the newest charter of `cluster` does not let it be paid, if it does not. That refuses
+    /// only a new key, since a retry must get its answer whatever has changed since.
+    pub(crate) fn objection(&self, cluster: &Cluster) -> Option<Refusal> {
+        let unlisted = self.unlisted.iter().find(|name| !is_party(cluster, name)).map(|name| {
+            Refusal::Invalid(format!(
+                "`to` must name a party, and the charter lists none named {name:?}"
+            ))
+        });
+        unlisted.or_else(|| check_new(cluster.signers().rules(), &self.request).err())
+    }
+}
+
+/// A name that a charter has dropped still has an owner.
+pub(crate) fn is_party(cluster: &Cluster, name: &str) -> bool {
+    cluster.party_lists().all().any(|parties| parties.get(name).is_some())
+}
+
+/// Succeeds if the charter's `rules` let `request` be paid.
 pub(crate) fn check_new(rules: &Rules, request: &Request) -> Result<(), Refusal> {
     if rules.leader_views == 0 && request.envelope().not_after().is_some() {
         return Err(Refusal::NoDeadlines);

@@ -1,5 +1,6 @@
 //! What the port and the thread tell each other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -25,13 +26,22 @@ pub fn wall_clock() -> Timestamp {
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
-    Offer(Application, Arc<Vec<Request>>, Option<Sequence>, Slot, Reply<Offered>),
+    Offer(Application, Arc<Vec<Request>>, Option<Sequence>, Vetting, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
     /// Asks for the chain to be read.
     Doubt(Reply<()>),
     /// The log is proven to have reached this beat, and had not passed it at the gateway's start.
     Beat(Beat, Reply<()>),
+}
+
+/// What the port has found out about some requests before it offers them.
+#[derive(Clone)]
+pub struct Vetting {
+    /// When they came, the history was whole and had been read up to this slot.
+    pub read_until: Slot,
+    /// Why those at these places are refused if their keys are new.
+    pub objections: Arc<BTreeMap<usize, Refusal>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,9 +98,11 @@ pub struct Settled {
 /// The state after the last round, or why the folder is halted.
 pub type Condition = Result<State, String>;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct State {
     pub role: Role,
+    /// Whether its history may lack keys that are still kept. The role hides that if it is cut off.
+    pub is_starting: bool,
     /// Whether the newest charter lacks its key.
     pub is_struck_off: bool,
     /// What the nodes say while none lets it submit. It would not hear of such a charter then.
@@ -147,13 +159,11 @@ impl State {
     /// Why a key that the folder lacks may have been paid before its tip.
     pub fn ignorance(&self) -> Option<Refusal> {
         let minutes = |left: Duration| left.as_secs().div_ceil(60).max(1);
-        match (self.role, self.lacks_batches_for) {
+        match (self.is_starting, self.lacks_batches_for) {
             _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
-            (Role::Starting, Some(left)) => {
-                Some(self.blame_age(Refusal::LacksBatches(minutes(left))))
-            }
-            (Role::Starting, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
-            (Role::Starting, _) => Some(Refusal::Starting(self.next_slot)),
+            (true, Some(left)) => Some(self.blame_age(Refusal::LacksBatches(minutes(left)))),
+            (true, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
+            (true, _) => Some(Refusal::Starting(self.next_slot)),
             _ => self
                 .lacks_earlier_for
                 .map(minutes)
@@ -202,5 +212,16 @@ impl State {
             }
             _ => self.ignorance(),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_whose_history_is_too_short_calls_no_key_unknown_though_it_is_cut_off() {
+        let state = |is_starting| State { role: Role::CutOff, is_starting, ..State::default() };
+        assert_eq!([true, false].map(|it| state(it).ignorance().is_some()), [true, false]);
     }
 }

@@ -22,7 +22,7 @@ use tidelog_core::{Beat, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use self::messages::Message;
-pub use self::messages::{Condition, Fit, Known, Offered, Settled, State};
+pub use self::messages::{Condition, Fit, Known, Offered, Settled, State, Vetting};
 pub use self::sequence::Sequence;
 use self::session::Session;
 pub use self::session::Setup;
@@ -59,15 +59,14 @@ impl Handle {
 
     /// Takes those of `requests` that have new keys, and puts a cancellation in the place of a pending payment.
     /// It takes none if it says that it is busy or starting.
-    /// When they came, the history was whole and had been `read_until` that slot.
     pub async fn offer(
         &self,
         application: Application,
         requests: Arc<Vec<Request>>,
         sequence: Option<Sequence>,
-        read_until: Slot,
+        vetting: Vetting,
     ) -> Result<Offered, Refusal> {
-        self.call(|reply| Message::Offer(application, requests, sequence, read_until, reply)).await
+        self.call(|reply| Message::Offer(application, requests, sequence, vetting, reply)).await
     }
 
     /// What is known of `key`. If that is pending, it is durable.

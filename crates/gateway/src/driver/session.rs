@@ -16,7 +16,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::calls::{Calls, News};
 use super::merging::MergeThread;
-use super::messages::{Condition, Fit, Known, Message, Offered, State, wall_clock};
+use super::messages::{Condition, Fit, Known, Message, Offered, State, Vetting, wall_clock};
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::signatures::Signatures;
@@ -260,9 +260,9 @@ impl Session {
         let release: Release = match message {
             // Its application has given up, perhaps long ago, while the disk hung.
             Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
-            Message::Offer(application, requests, sequence, read_until, reply) => {
+            Message::Offer(application, requests, sequence, vetting, reply) => {
                 self.follow_charters();
-                let offered = self.offer(application, &requests, sequence, read_until)?;
+                let offered = self.offer(application, &requests, sequence, vetting)?;
                 if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
                     // No application hears of this, and its stream can prepare the next requests meanwhile.
                     drop(reply.send(offered));
@@ -298,7 +298,7 @@ impl Session {
         application: Application,
         requests: &[Request],
         sequence: Option<Sequence>,
-        read_until: Slot,
+        Vetting { read_until, objections }: Vetting,
     ) -> Result<Result<Offered, Refusal>, Error> {
         let (now, needed) = (self.now(), requests.iter().map(room_for).sum());
         if self.folder.spare_bytes() < needed && !self.folder.usage().is_full {
@@ -341,7 +341,10 @@ impl Session {
                         return Ok(Err(Refusal::Interrupted(why.into())));
                     }
                     (Ok(None), None) => {
-                        let refusal = request::check_new(charter.rules(), request).err();
+                        let refusal = objections.get(&place).cloned().or_else(|| {
+                            request::check_new(charter.rules(), request).err()?;
+                            Some(Refusal::Interrupted("the charter has just changed".into()))
+                        });
                         let is_full =
                             spare < needed && self.folder.spare_bytes() < room_for(request);
                         let refusal = refusal.or(is_full.then(|| state.blame_age(Refusal::Full)));
@@ -545,6 +548,7 @@ impl Session {
         let waits_since = self.payer.waits_since().unwrap_or(now);
         State {
             role: self.payer.role(),
+            is_starting: self.payer.is_starting(),
             is_struck_off: self.is_struck_off,
             denial: self.denial.borrow().clone(),
             device_trouble: self.signatures.trouble(),

@@ -181,6 +181,12 @@ async fn transaction_in_query(
     RawQuery(query): RawQuery,
 ) -> Result<Response, Refusal> {
     require(&permit, Right::Pay)?;
+    // An answer about the other key would call a paid one unknown, or cancelled.
+    if query.as_deref().is_some_and(|it| it.contains('+')) {
+        let problem = "a `+` in the query can mean itself or a space, and so names two keys; \
+                       write `%2B` for a plus sign, and `%20` for a space";
+        return Err(Refusal::Invalid(problem.into()));
+    }
     let key = Parameters::new(query, &["key"])?.one::<String>("key")?.ok_or_else(lost_key)?;
     Ok(transaction(&shared, &permit, &trail, &method, &key).await)
 }

@@ -20,7 +20,7 @@ use crate::api::{self, State};
 use crate::audit::{Fate, Subject, Trail};
 use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, Wait};
-use crate::request::{self, REQUEST_BYTES, REQUEST_PAYMENTS};
+use crate::request::{self, Draft, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers.
 const UNANSWERED: u32 = 250_000;
@@ -53,7 +53,7 @@ type Request = (Bytes, Charge);
 /// A request whose payments have been checked.
 struct Drafted {
     /// The valid ones.
-    drafts: Vec<tidelog_chain::Request>,
+    drafts: Vec<Draft>,
     payments: Vec<Checked>,
     /// One for each payment, or none without an audit log.
     subjects: Vec<Subject>,
@@ -230,12 +230,14 @@ impl Drafter<'_> {
             }));
             let draft = payment.and_then(|it| self.draft(&it));
             self.has_refused |= draft.is_err();
-            payments.push(draft.map_err(Box::new).map(|draft| drafts.push_mut(draft).content()));
+            payments.push(
+                draft.map_err(Box::new).map(|draft| drafts.push_mut(draft).request.content()),
+            );
         }
         Ok(Drafted { drafts, payments, subjects })
     }
 
-    fn draft(&self, payment: &api::Payment) -> Result<tidelog_chain::Request, Refusal> {
+    fn draft(&self, payment: &api::Payment) -> Result<Draft, Refusal> {
         let api::Payment { key, data, topics, not_after_ms, to } = payment;
         let not_after = Timestamp::try_from(*not_after_ms)
             .map_err(|why| Refusal::Invalid(format!("`not_after_ms`: {why}")))?

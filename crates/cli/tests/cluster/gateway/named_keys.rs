@@ -14,6 +14,11 @@ async fn each_answer_names_its_key_and_a_path_that_a_proxy_has_decoded_is_refuse
         (app.get("/v1/transactions?key=acme/7"), 200, Some("acme%2F7")),
         (app.get("/v1/transactions?key=acme//7"), 404, Some("acme%2F%2F7")),
         (app.get("/v1/transactions/acme/7"), 400, None),
+        (app.post("q8+3 A==", "", "10"), 200, Some("q8%2B3%20A%3D%3D")),
+        (app.get("/v1/transactions?key=q8%2B3%20A=="), 200, Some("q8%2B3%20A%3D%3D")),
+        (app.get("/v1/transactions/q8+3%20A=="), 200, Some("q8%2B3%20A%3D%3D")),
+        (app.get("/v1/transactions?key=q8+3%20A=="), 400, None),
+        (super::cancellations::delete(&app, "?key=q8+3%20A=="), 400, None),
         (app.get("/v1/other"), 404, None),
     ] {
         let answer = loop {
