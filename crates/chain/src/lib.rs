@@ -22,7 +22,8 @@
 //!
 //! 1. **An index.** It keeps the keys of every [`Link`], and looks a key up there before it offers it.
 //!    It forgets only what [`Horizon::may_lack`] allows, and tells the machine what is left.
-//! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect.
+//! 2. **Order.** What [`Output`] says to store is durable before any later output takes effect,
+//!    and so are the [changes](Pending::changes_since) of the pending keys until then.
 //! 3. **Verified answers.** It proves the block of each order proof, and judges each batch (rule F6).
 //!    It tells the machine of a charter before any proof from that charter's epoch.
 
@@ -37,8 +38,8 @@ pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
-    Admission, Age, Backlog, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, HeadStart, Horizon, LONGEST_STEP,
-    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated,
-    retention_stated_by,
+    Admission, Age, Backlog, Change, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, HeadStart, Horizon,
+    LONGEST_STEP, Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention,
+    Stated, retention_stated_by,
 };
 pub use window::WINDOW;

@@ -1,7 +1,6 @@
 //! One copy of an account's gateway. It asks the policy what to try, and the rules whether it may.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,6 +109,7 @@ pub struct Payer {
     may_read: bool,
     /// The bytes that its folder can take of other copies' batches.
     room: u64,
+    is_wasteful: bool,
     asked_to_poll_at: Option<Duration>,
 }
 
@@ -150,6 +150,7 @@ impl Payer {
             is_asked_to_write: false,
             may_read: false,
             room: u64::MAX,
+            is_wasteful: false,
             asked_to_poll_at: None,
         };
         payer.check_reach();
@@ -170,16 +171,17 @@ impl Payer {
     /// Puts a cancellation in the place of the payment that is pending under `key`, if one is (rule
     /// X10). The payment can still count if it is signed already. Any other key is cancelled by
     /// offering its cancellation.
-    ///
-    /// What it returns must be stored like [`Output::Postponed`], and before any key that is taken later.
-    #[must_use]
-    pub fn handle_cancellation(&mut self, now: Duration, key: KeyHash) -> Vec<Postponed> {
+    pub fn handle_cancellation(&mut self, now: Duration, key: KeyHash) {
         self.handle_timeout(now);
-        let pending = self.writer.pending();
-        let pays =
-            |it: &Number| pending.get(*it).is_some_and(|it| !it.envelope().is_cancellation());
-        let Some(number) = pending.number_of(key).filter(pays) else { return Vec::new() };
-        self.writer.postpone([number].into(), number..number + 1)
+        if let Some(number) = self.pending().number_of(key) {
+            self.writer.cancel(number);
+        }
+    }
+
+    /// Tells it whether its oldest keys hold on to much that later ones have left behind. It then
+    /// [postpones](Output::Postponed) them, as soon as that recalls no batch.
+    pub fn handle_waste(&mut self, is_wasteful: bool) {
+        self.is_wasteful = is_wasteful;
     }
 
     /// Has the key that it has just taken as `number` withdrawn if one of its `predecessors` fails (rule X9).
@@ -330,6 +332,7 @@ impl Payer {
             self.clock = clock;
             self.read();
             self.wake_resting();
+            self.end_waste();
             self.write();
             self.ask();
             self.poll();
@@ -531,7 +534,7 @@ impl Payer {
             let obstruction = self.obstruction();
             let link = self.writer.extend(self.running_time, proven);
             let is_free = |it: &Number| self.unanswered() == 0 && self.pending().get(*it).is_some();
-            self.postpone(obstruction.filter(is_free).into_iter().collect(), 0..0);
+            self.postpone(obstruction.filter(is_free).into_iter().collect());
             if link.proof.block.timing.is_some_and(|it| it.checked) {
                 self.resigning.on_checked(self.now);
             }
@@ -586,20 +589,37 @@ impl Payer {
         let are_resting = self.pending().first_number() < self.writer.rests_below();
         let Some(due) = self.resigning.poll(self.now, are_resting) else { return };
         let overdue = self.deadline.map_or(0, |it| self.pending().overdue_until(0, self.now, it));
-        let overdue = 0..overdue.min(self.writer.rests_below());
-        let is_due = |(number, request): &(Number, &Request)| {
+        let resting = self.writer.resting().map(|(number, _)| number);
+        for number in Vec::from_iter(resting.take_while(|it| *it < overdue)) {
+            self.writer.cancel(number);
+        }
+        let is_due = |(_, request): &(Number, &Request)| {
             let is_late = request.envelope().not_after().is_some_and(|it| it < self.clock);
-            due == Due::All || is_late || overdue.contains(number)
+            due == Due::All || is_late || request.envelope().is_cancellation()
         };
         let numbers = BTreeSet::from_iter(self.writer.resting().filter(is_due).map(|it| it.0));
         if !numbers.is_empty() {
             self.woken_at = self.now;
-            self.postpone(numbers, overdue);
+            self.postpone(numbers);
         }
     }
 
-    fn postpone(&mut self, numbers: BTreeSet<Number>, cancelled: Range<Number>) {
-        let postponed = self.writer.postpone(numbers, cancelled).into_iter();
+    /// Gives the keys before its unanswered batches new numbers, so that all earlier ones can go.
+    fn end_waste(&mut self) {
+        if !self.is_wasteful {
+            return;
+        }
+        let end = self.writer.unanswered().front().map_or(Number::MAX, |it| it.numbers.start);
+        let numbers = self.pending().iter().map(|(number, _)| number);
+        let numbers = BTreeSet::from_iter(numbers.take_while(|it| *it < end));
+        if !numbers.is_empty() {
+            self.is_wasteful = false;
+            self.postpone(numbers);
+        }
+    }
+
+    fn postpone(&mut self, numbers: BTreeSet<Number>) {
+        let postponed = self.writer.postpone(numbers).into_iter();
         self.to_store.extend(postponed.map(|it| Output::Postponed(Box::new(it))));
     }
 

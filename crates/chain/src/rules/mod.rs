@@ -12,7 +12,7 @@ mod writer;
 pub use ages::{Age, HeadStart, LONGEST_STEP};
 pub use former_counters::retention_stated_by;
 pub use lists::{Lists, Predecessors};
-pub use pending::{Backlog, Pending, Postponed};
+pub use pending::{Backlog, Change, Pending, Postponed};
 pub(crate) use reader::Reader;
 pub use retention::{Horizon, Outbox, Preceding, Reach, Retention, Stated};
 pub use writer::{Admission, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES};

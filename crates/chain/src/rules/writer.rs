@@ -8,8 +8,8 @@
 //! since another copy may hold the same key.
 //!
 //! A payment that has no meaning in its block (rule T7) is not *had* by that batch. Its key stays
-//! pending, and **rests** until it is put behind all others. A key that is moved while an unanswered
-//! batch has it **recalls** that batch, and nothing is signed until the batch has counted or is dead.
+//! pending, and **rests** until it is put behind all others. A key that is cancelled while an unanswered
+//! batch pays it **recalls** that batch, and nothing is signed until the batch has counted or is dead.
 
 use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
@@ -71,7 +71,7 @@ pub struct Unanswered {
     after: Digest,
     /// The running time at which it was signed, or a later one.
     signed_at: Duration,
-    /// Whether one of its keys is now pending under another number.
+    /// Whether one of its keys has been cancelled or postponed since.
     is_recalled: bool,
 }
 
@@ -311,14 +311,18 @@ impl Writer {
         self.pending.place_behind(number, predecessors);
     }
 
-    /// Puts the pending keys with `numbers` and the rest of their lists behind all others. Those
-    /// that are `cancelled` become cancellations.
-    pub fn postpone(
-        &mut self,
-        numbers: BTreeSet<Number>,
-        cancelled: Range<Number>,
-    ) -> Vec<Postponed> {
-        let postponed = self.pending.postpone(numbers, cancelled);
+    /// Puts a cancellation in the place of the payment with `number`, if that is pending.
+    pub fn cancel(&mut self, number: Number) {
+        if self.pending.cancel(number) {
+            let pays =
+                |it: &&mut Unanswered| it.numbers.contains(&number) && number >= it.cancels_below;
+            self.unanswered.iter_mut().filter(pays).for_each(|it| it.is_recalled = true);
+        }
+    }
+
+    /// Puts the pending keys with `numbers` and the rest of their lists behind all others.
+    pub fn postpone(&mut self, numbers: BTreeSet<Number>) -> Vec<Postponed> {
+        let postponed = self.pending.postpone(numbers);
         for batch in &mut self.unanswered {
             batch.is_recalled |= postponed.iter().any(|it| batch.numbers.contains(&it.from));
         }

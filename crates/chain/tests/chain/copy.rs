@@ -128,9 +128,9 @@ impl Copy {
 
     fn restart_with(&mut self, now: Duration, reach: Reach) {
         let pending = self.payer.pending();
-        let numbers = pending.ranges().into_iter().flatten();
         let backlog = Backlog {
-            requests: numbers.map(|it| (it, pending.get(it).unwrap().clone())).collect(),
+            requests: pending.iter().map(|(number, it)| (number, it.clone())).collect(),
+            cancelled: Default::default(),
             absent_before: self.payer.tip().map_or(Slot(0), |it| it.next_slot),
             next_number: pending.next_number(),
             lists: pending.lists().clone(),
@@ -191,7 +191,7 @@ impl Copy {
     /// Cancels a key, whether it is pending or unknown.
     pub fn cancel(&mut self, now: Duration, key: &str) {
         let request = Request::new(Envelope::cancellation(key.as_bytes()).unwrap());
-        drop(self.payer.handle_cancellation(now, request.key()));
+        self.payer.handle_cancellation(now, request.key());
         self.offer(now, request);
     }
 

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use humantime::format_duration;
 use tidelog_chain::{
-    Admission, CallId, Config, KeyHash, Link, Number, Output, Payer, Pending, Postponed, Request,
-    Role, Stated, Verdict,
+    Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Stated,
+    Verdict,
 };
 use tidelog_client::{Chains, Client};
 use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId, Verifier};
@@ -322,9 +322,7 @@ impl Session {
         sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
         for (place, request) in requests.iter().enumerate() {
             if request.envelope().is_cancellation() {
-                let postponed = self.payer.handle_cancellation(now, request.key());
-                let numbers = postponed.into_iter().map(|it| self.store_again(it)).collect();
-                self.waiting.renumber(&numbers);
+                self.payer.handle_cancellation(now, request.key());
             }
             if self.payer.pending().number_of(request.key()).is_none() {
                 let answer = match (self.look_up(request.key())?, &obstacle) {
@@ -402,12 +400,6 @@ impl Session {
         }
     }
 
-    /// Returns the key's former number and its new one.
-    fn store_again(&mut self, key: Postponed) -> (Number, Number) {
-        self.folder.take(&key.request, key.predecessors);
-        (key.from, key.to)
-    }
-
     fn status(&mut self, key: KeyHash) -> Result<Result<Option<Known>, Refusal>, Error> {
         if self.payer.pending().number_of(key).is_some() {
             self.has_shown_pending = true;
@@ -432,6 +424,7 @@ impl Session {
         self.follow_import();
         let (now, were_pending) = (self.now(), self.payer.pending().len());
         self.payer.handle_timeout(now);
+        self.payer.handle_waste(self.folder.is_wasteful(self.payer.pending()));
         let running = self.payer.running_time();
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         let mut postponed = BTreeMap::new();
@@ -452,7 +445,10 @@ impl Session {
                     records.extend(self.folder.push(running, *link)?);
                 }
                 Output::Signed(signing) => self.folder.sign(*signing),
-                Output::Postponed(key) => postponed.extend([self.store_again(*key)]),
+                Output::Postponed(key) => {
+                    postponed.insert(key.from, key.to);
+                    self.folder.take(&key.request, key.predecessors);
+                }
                 Output::Act(action) => actions.push(action),
             }
         }

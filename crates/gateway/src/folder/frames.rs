@@ -14,7 +14,7 @@ use super::write_queue::WriteQueue;
 use crate::Error;
 
 /// A record's length and checksum, and a checksum of those.
-const HEAD_BYTES: usize = 12;
+pub const HEAD_BYTES: usize = 12;
 
 /// A disk whose errors name their file, and on which a missing file is an empty one.
 #[derive(Clone)]
@@ -134,18 +134,24 @@ pub fn checksum(name: &[u8], offset: u64, bytes: &[u8]) -> [u8; 4] {
 pub fn encode(path: &str, offset: u64, record: &impl Serialize) -> Vec<u8> {
     let mut bytes = codec::encode_behind(HEAD_BYTES, record);
     let (head, body) = bytes.split_at_mut(HEAD_BYTES);
-    let fields = [body.len() as u32, crc32fast::hash(body)].map(u32::to_le_bytes).concat();
-    head.copy_from_slice(&[&fields[..], &checksum(path.as_bytes(), offset, &fields)].concat());
+    head.copy_from_slice(&self::head(path, offset, body.len(), crc32fast::hash(body)));
     bytes
 }
 
-fn parse_head(path: &str, offset: u64, bytes: &[u8]) -> Option<(usize, u32)> {
+/// The head at `offset` of `path`, for a body that has this `length` and `sum`.
+pub fn head(path: &str, offset: u64, length: usize, sum: u32) -> Vec<u8> {
+    let fields = [length as u32, sum].map(u32::to_le_bytes).concat();
+    [&fields[..], &checksum(path.as_bytes(), offset, &fields)].concat()
+}
+
+/// The length and the sum in such a head, unless it is damaged.
+pub fn parse_head(path: &str, offset: u64, bytes: &[u8]) -> Option<(usize, u32)> {
     let &[length, sum, check] = bytes.as_chunks().0.first_chunk()?;
     let is_intact = checksum(path.as_bytes(), offset, &bytes[..8]) == check;
     is_intact.then(|| (u32::from_le_bytes(length) as usize, u32::from_le_bytes(sum)))
 }
 
-fn intact(body: &[u8], sum: u32) -> Option<&[u8]> {
+pub fn intact(body: &[u8], sum: u32) -> Option<&[u8]> {
     (crc32fast::hash(body) == sum).then_some(body)
 }
 
@@ -205,7 +211,12 @@ impl Appender {
 
     /// Adds a record, and returns its offset.
     pub fn push(&mut self, record: &impl Serialize) -> u64 {
-        let (offset, bytes) = (self.size, encode(&self.path, self.size, record));
+        self.push_with(|path, offset| encode(path, offset, record))
+    }
+
+    /// The same for the bytes that `encode` gives for a path and an offset.
+    pub fn push_with(&mut self, encode: impl FnOnce(&str, u64) -> Vec<u8>) -> u64 {
+        let (offset, bytes) = (self.size, encode(&self.path, self.size));
         self.size += bytes.len() as u64;
         self.files.later(&self.path, move |disk, path| disk.write(path, offset, &bytes));
         offset

@@ -94,7 +94,8 @@ impl History {
         if let Some(&newest) = files.numbers(LINKS)?.last() {
             [LINKS, BATCHES].iter().try_for_each(|it| files.make_durable(&numbered(it, newest)))?;
         }
-        let Some(Label { beginning: (first, hash), ages, is_former }) = label::read(files, owner)?
+        let Some(Label { beginning: (first, hash), ages, is_former, is_outdated }) =
+            label::read(files, owner)?
         else {
             return Self::delete(files, owner).map(|()| None);
         };
@@ -142,7 +143,7 @@ impl History {
             lag,
             index,
         };
-        if is_former {
+        if is_outdated {
             history.write_label();
             history.files.flush()?;
         }

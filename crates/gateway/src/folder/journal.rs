@@ -1,29 +1,31 @@
 //! `journal/`: the pending keys and the batches that were signed, so that a start can finish them.
 //!
-//! Each entry says which keys are pending after it. So the last one that can be read is enough, and any
-//! other is as good as an older backup. A damaged entry costs the keys that it took, which were not saved yet,
-//! and those behind them in their lists.
+//! Each entry says what one round of work has changed, and so is as long as that, however much is
+//! pending. The entries up to any one are as good as an older backup. Their [`parity`] repairs slight
+//! damage, and [`replay`](super::replay) says what more of it costs.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::borrow::Cow;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Backlog, Number, Predecessors, Request, Signing};
-use tidelog_core::{Envelope, Slot, codec};
+use tidelog_chain::{Backlog, Change, Number, Pending, Predecessors, Request, Signing};
+use tidelog_core::{Slot, codec};
 
 use super::frames::{Appender, Files, numbered};
 use super::label::Owner;
+use super::replay::Replay;
+use super::{former_journal, parity};
 use crate::Error;
 
 const FOLDER: &str = "journal";
 
 /// Where a copy stands after one round of work.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// The numbers of the pending keys.
-    pub pending: Vec<Range<Number>>,
+    /// No pending key has a lower number.
+    pub first_pending: Number,
     /// The number of the next new key.
     pub next_number: Number,
     /// No batch before this slot has a pending key.
@@ -31,40 +33,16 @@ pub struct Progress {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Entry {
-    owner: Owner,
-    clock: Duration,
-    progress: Progress,
-    /// The envelopes of the keys that were taken since the last entry, and whether each has predecessors.
-    /// They have the highest numbers.
-    taken: Vec<(Bytes, bool)>,
-    signings: Vec<Signing>,
-}
-
-/// The predecessors of the keys that the next entry takes. Journals of ec3b636a lack this record.
-/// Without it, a key that has predecessors waits for all earlier keys.
-#[derive(Serialize, Deserialize)]
-struct Order {
-    /// No entry begins with this, since its last bytes are no account.
-    mark: [[u8; 18]; 2],
-    /// Those of each key that has any.
-    predecessors: BTreeMap<Number, Predecessors>,
-}
-
-const ORDER_MARK: [[u8; 18]; 2] = [[0xff; 18]; 2];
-
-enum Record {
-    Order(Order),
-    Entry(Entry),
-}
-
-impl Record {
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        match bytes.starts_with(ORDER_MARK.as_flattened()) {
-            true => codec::decode(bytes).ok().map(Self::Order),
-            false => codec::decode(bytes).ok().map(Self::Entry),
-        }
-    }
+pub struct Entry {
+    pub owner: Owner,
+    pub clock: Duration,
+    pub progress: Progress,
+    /// The envelopes of the keys that were taken since the last entry. They have the highest numbers.
+    pub taken: Vec<(Bytes, Predecessors)>,
+    /// How many changes all earlier entries have, which shows whether one of those is lost.
+    pub changes_before: u64,
+    pub changes: Vec<Change>,
+    pub signings: Vec<Signing>,
 }
 
 /// A file that is no longer written to.
@@ -84,6 +62,12 @@ pub struct Journal {
     open_number: u32,
     progress: Progress,
     clock: Duration,
+    change_count: u64,
+    /// The machine's [count of changes](Pending::change_count) at the last entry.
+    seen_changes: u64,
+    /// The keys that were pending at its opening, until an entry has noted which of them a start
+    /// has found settled or has withdrawn.
+    found: Vec<Number>,
     taken: Vec<(Bytes, Predecessors)>,
     signings: Vec<Signing>,
 }
@@ -91,75 +75,34 @@ pub struct Journal {
 impl Journal {
     /// Some keys of the backlog may have been settled since its last entry.
     pub fn open(files: &Files, owner: Owner) -> Result<(Self, Backlog), Error> {
-        let (mut progress, mut clock, mut closed) =
-            (Progress::default(), Duration::ZERO, VecDeque::new());
-        let (mut envelopes, mut signings) = (BTreeMap::new(), Vec::<Signing>::new());
+        let (mut replay, mut closed) = (Replay::default(), VecDeque::new());
         for number in files.numbers(FOLDER)? {
             let path = numbered(FOLDER, number);
             files.make_durable(&path)?;
-            let (mut scan, mut has_bad_entry, mut has_entry) = (files.scan(&path)?, false, false);
-            let mut order = BTreeMap::new();
-            while let Some(record) = scan.next_with(Record::decode) {
-                let entry = match record {
-                    Some(Record::Entry(entry)) => entry,
-                    Some(Record::Order(next)) => {
-                        order = next.predecessors;
-                        continue;
-                    }
-                    None => {
-                        has_bad_entry = true;
-                        continue;
-                    }
-                };
-                if std::mem::take(&mut has_bad_entry) {
-                    tracing::warn!(
-                        "{path} is damaged, so some pending keys are paid only when they are retried"
-                    );
-                }
-                owner.check(entry.owner)?;
-                has_entry = true;
-                (progress, clock) = (entry.progress, clock.max(entry.clock));
-                let first = progress.next_number - entry.taken.len() as u64;
-                // Numbers are used again if the entries that took them were lost.
-                drop(envelopes.split_off(&first));
-                for (number, (envelope, waits)) in (first..).zip(entry.taken) {
-                    let all_earlier = || Vec::from_iter(waits.then_some(0..number));
-                    envelopes.insert(
-                        number,
-                        (envelope, order.remove(&number).unwrap_or_else(all_earlier)),
-                    );
-                }
-                envelopes = envelopes.split_off(&progress.first_pending());
-                signings.extend(entry.signings);
-                signings.retain(|it| it.numbers.end >= progress.first_pending());
-            }
-            if !has_entry {
+            if read(files, &path, owner, &mut replay)?
+                || former_journal::read(files, &path, owner, &mut replay)?
+            {
+                let (bytes, next_number) = (files.size(&path)?, replay.progress.next_number);
+                closed.push_back(Closed { number, bytes, next_number });
+            } else {
                 files.remove(&path)?;
-                continue;
             }
-            let (bytes, next_number) = (files.size(&path)?, progress.next_number);
-            closed.push_back(Closed { number, bytes, next_number });
         }
-        let pending = progress.pending.iter().flat_map(|it| envelopes.range(it.clone()));
-        let request = |(number, (bytes, _)): (&Number, &(Bytes, _))| {
-            Some((*number, Request::new(Envelope::parse(bytes.clone())?)))
+        let journal = Self {
+            files: files.clone(),
+            owner,
+            open: None,
+            open_number: closed.back().map_or(0, |last| last.number.saturating_add(1)),
+            closed,
+            progress: replay.progress,
+            clock: replay.clock,
+            change_count: replay.change_count,
+            seen_changes: 0,
+            found: replay.pending_numbers(),
+            taken: Vec::new(),
+            signings: Vec::new(),
         };
-        let Progress { next_number, absent_before, .. } = progress;
-        let requests = pending.filter_map(request).collect();
-        let mut backlog =
-            Backlog { requests, absent_before, next_number, signings, ..Backlog::default() };
-        let lost = (progress.first_pending()..next_number)
-            .filter(|it| !envelopes.contains_key(it))
-            .collect();
-        for (number, (_, predecessors)) in envelopes {
-            backlog.lists.insert(number, predecessors);
-        }
-        backlog.withdraw_behind(lost);
-        let open_number = closed.back().map_or(0, |last| last.number.saturating_add(1));
-        let (files, (open, taken, signings)) = (files.clone(), Default::default());
-        let journal =
-            Self { files, owner, closed, open, open_number, progress, clock, taken, signings };
-        Ok((journal, backlog))
+        Ok((journal, replay.into_backlog()))
     }
 
     /// The folder's clock at the last entry.
@@ -167,12 +110,13 @@ impl Journal {
         self.clock
     }
 
-    pub fn progress(&self) -> &Progress {
-        &self.progress
-    }
-
     pub fn bytes(&self) -> u64 {
         self.closed.iter().map(|it| it.bytes).chain(self.open.as_ref().map(Appender::size)).sum()
+    }
+
+    /// The bytes that stay until pending keys are settled.
+    pub fn pinned_bytes(&self) -> u64 {
+        if self.progress.first_pending < self.progress.next_number { self.bytes() } else { 0 }
     }
 
     pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
@@ -188,8 +132,41 @@ impl Journal {
         !self.signings.is_empty()
     }
 
+    /// Whether anything has happened since the last entry. The history, if there is one, has shown
+    /// the `pending` keys to be absent before that slot.
+    pub fn lags(&self, pending: &Pending, absent_before: Option<Slot>) -> bool {
+        self.has_signed()
+            || self.progress_of(pending, absent_before) != self.progress
+            || self.changes_of(pending).next().is_some()
+    }
+
+    fn progress_of(&self, pending: &Pending, absent_before: Option<Slot>) -> Progress {
+        Progress {
+            first_pending: pending.first_number(),
+            next_number: pending.next_number(),
+            absent_before: absent_before.unwrap_or(self.progress.absent_before),
+        }
+    }
+
+    fn changes_of(&self, pending: &Pending) -> impl Iterator<Item = Change> {
+        let is_gone = |it: &Number| *it >= pending.first_number() && pending.get(*it).is_none();
+        let gone = self.found.iter().copied().filter(is_gone).map(Change::Removed);
+        gone.chain(pending.changes_since(self.seen_changes))
+    }
+
+    /// Notes that it needs no entry for the `pending` keys as they are.
+    pub fn catch_up(&mut self, pending: &Pending) {
+        (self.found, self.seen_changes) = (Vec::new(), pending.change_count());
+    }
+
     /// Writes an entry. A file ends once it has `file_bytes`, and is deleted once its keys are settled.
-    pub fn write(&mut self, clock: Duration, progress: Progress, file_bytes: u64) {
+    pub fn write(
+        &mut self,
+        clock: Duration,
+        pending: &Pending,
+        absent_before: Option<Slot>,
+        file_bytes: u64,
+    ) {
         if self.open.as_ref().is_some_and(|it| it.size() >= file_bytes) {
             self.sync();
             let bytes = self.open.take().map_or(0, |it| it.size());
@@ -197,23 +174,23 @@ impl Journal {
             self.closed.push_back(Closed { number, bytes, next_number });
             self.open_number += 1;
         }
+        let changes = self.changes_of(pending).collect();
+        let entry = Entry {
+            owner: self.owner,
+            clock,
+            progress: self.progress_of(pending, absent_before),
+            taken: std::mem::take(&mut self.taken),
+            changes_before: self.change_count,
+            changes,
+            signings: std::mem::take(&mut self.signings),
+        };
         let create = || Appender::create(&self.files, numbered(FOLDER, self.open_number));
         let open = self.open.get_or_insert_with(create);
-        let first = progress.next_number - self.taken.len() as u64;
-        let (mut taken, mut predecessors) = (Vec::with_capacity(self.taken.len()), BTreeMap::new());
-        for (number, (envelope, own)) in (first..).zip(self.taken.drain(..)) {
-            taken.push((envelope, !own.is_empty()));
-            predecessors.extend((!own.is_empty()).then_some((number, own)));
-        }
-        if !predecessors.is_empty() {
-            open.push(&Order { mark: ORDER_MARK, predecessors });
-        }
-        let signings = std::mem::take(&mut self.signings);
-        let entry = Entry { owner: self.owner, clock, progress, taken, signings };
-        open.push(&entry);
+        open.push_with(|path, offset| parity::encode(path, offset, &entry));
         (self.progress, self.clock) = (entry.progress, clock);
-        let first_pending = self.progress.first_pending();
-        // A batch is signed after its keys are taken, so its file is kept as long as theirs.
+        self.change_count += entry.changes.len() as u64;
+        let first_pending = self.progress.first_pending;
+        // A key is changed and signed after it is taken, so those files are kept as long as its own.
         while let Some(settled) = self.closed.pop_front_if(|it| it.next_number <= first_pending) {
             open.sync();
             self.files.remove_later(&numbered(FOLDER, settled.number));
@@ -225,8 +202,28 @@ impl Journal {
     }
 }
 
-impl Progress {
-    fn first_pending(&self) -> Number {
-        self.pending.first().map_or(self.next_number, |it| it.start)
+/// Adds the entries of the file at `path` to `replay`, and says whether it has any.
+fn read(files: &Files, path: &str, owner: Owner, replay: &mut Replay) -> Result<bool, Error> {
+    let bytes = files.read(path, 0, files.size(path)? as usize)?;
+    let (mut has_entry, mut has_bad_entry) = (false, false);
+    for body in parity::bodies(path, &bytes) {
+        let Some(entry) = body.as_ref().and_then(|it| codec::decode::<Entry>(it).ok()) else {
+            has_bad_entry = true;
+            continue;
+        };
+        if std::mem::take(&mut has_bad_entry) {
+            warn_of_loss(path);
+        }
+        if let Some(Cow::Owned(_)) = body {
+            tracing::warn!("{path} is damaged, and its parity has made up for that");
+        }
+        owner.check(entry.owner)?;
+        replay.apply(entry);
+        has_entry = true;
     }
+    Ok(has_entry)
+}
+
+pub fn warn_of_loss(path: &str) {
+    tracing::warn!("{path} is damaged, so some pending keys are paid only when they are retried");
 }

@@ -13,9 +13,12 @@ use crate::Error;
 const PATH: &str = "label";
 const DRAFT: &str = "label.draft";
 /// The format of the whole folder. It is the first record of the label in every release.
-const FORMAT: u32 = 2;
-/// That of the releases before protocol 5, which refuse a folder once its label is rewritten.
-const FORMER_FORMAT: u32 = 1;
+/// Earlier releases refuse a folder once its label is rewritten, which a start does first.
+const FORMAT: u32 = 3;
+/// That of release 0.4.0, whose journal had no parity and listed all pending keys in each entry.
+const SECOND_FORMAT: u32 = 2;
+/// That of the releases before protocol 5.
+const FIRST_FORMAT: u32 = 1;
 
 /// The account whose keys a folder holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,16 +49,19 @@ pub struct Label {
     pub beginning: Beginning,
     /// A label of ec3b636a has none.
     pub ages: Option<Ages>,
-    /// Whether it has the former format.
+    /// Whether it is from before protocol 5.
     pub is_former: bool,
+    /// Whether it has any earlier format.
+    pub is_outdated: bool,
 }
 
 /// `None` if the folder has no history, or its label is missing or damaged.
 pub fn read(files: &Files, owner: Owner) -> Result<Option<Label>, Error> {
     let mut scan = files.scan(PATH)?;
-    let is_former = match scan.next::<u32>().flatten() {
-        Some(FORMAT) => false,
-        Some(FORMER_FORMAT) => true,
+    let (is_former, is_outdated) = match scan.next::<u32>().flatten() {
+        Some(format @ (FIRST_FORMAT | SECOND_FORMAT | FORMAT)) => {
+            (format == FIRST_FORMAT, format != FORMAT)
+        }
         Some(format) => return Err(Error::Format(format)),
         None => return Ok(None),
     };
@@ -67,7 +73,7 @@ pub fn read(files: &Files, owner: Owner) -> Result<Option<Label>, Error> {
         false => scan.next().flatten(),
     };
     let beginning = beginning.filter(|_| has_ages == ages.is_some());
-    Ok(beginning.map(|beginning| Label { beginning, ages, is_former }))
+    Ok(beginning.map(|beginning| Label { beginning, ages, is_former, is_outdated }))
 }
 
 /// Queues a new label.

@@ -3,7 +3,7 @@
 //! | | holds | if it is lost or damaged |
 //! | --- | --- | --- |
 //! | `label` | the account, where the history begins, and its ages | the history is read from the log again |
-//! | `journal/` | pending keys and signed batches | those keys are paid when they are retried |
+//! | `journal/` | pending keys and signed batches | slight damage is repaired, and otherwise those keys are paid when they are retried |
 //! | `links/` | each batch's order proof and keys | they are read from the log again |
 //! | `keys/` | an index of those keys | it is made again from `links/` |
 //! | `acks/` | the acks that some of those proofs came without | they are fetched again |
@@ -21,11 +21,14 @@ mod ages;
 mod filter;
 mod former_acks;
 mod former_ages;
+mod former_journal;
 mod frames;
 mod history;
 mod index;
 mod journal;
 mod label;
+mod parity;
+mod replay;
 mod reserved;
 mod run;
 mod write_queue;
@@ -46,7 +49,7 @@ use self::frames::{Appender, Files};
 use self::history::History;
 use self::index::Index;
 pub use self::index::{Merge, Merged};
-use self::journal::{Journal, Progress};
+use self::journal::Journal;
 pub use self::label::Owner;
 use self::reserved::Reserved;
 pub use self::reserved::room_for;
@@ -63,6 +66,9 @@ const MARGIN: u64 = 12;
 const SLACK: u64 = 96;
 /// The pending keys take at most this part.
 const JOURNAL: u64 = 8;
+/// The journal is wasteful once it takes this many times the pending keys and a segment, and so
+/// is memory.
+const WASTE: u64 = 3;
 /// On a disk with less room than this, the queued writes are made before it is measured.
 const AMPLE_BYTES: u64 = 2_000_000_000;
 /// How often the clock is written down while nothing happens.
@@ -79,6 +85,9 @@ pub struct Usage {
     pub batch_bytes: u64,
     /// The limit, or what its disk allows if that is less.
     pub budget: u64,
+    /// How far it may read beyond that. Only reading on frees a journal with pending keys, so that
+    /// does not count against it while the disk has room.
+    pub overdraft: u64,
     /// The room on its disk.
     pub free_bytes: u64,
     /// Whether it has no room for new keys, since all that it has are too young to forget.
@@ -91,7 +100,7 @@ impl Usage {
     /// How many more bytes it takes of other gateways' batches. That lasts a little beyond being full, so that a
     /// standby keeps up with a writer that has the same budget.
     pub fn room(&self) -> u64 {
-        (self.budget - self.budget / MARGIN / 2).saturating_sub(self.bytes)
+        (self.budget - self.budget / MARGIN / 2 + self.overdraft).saturating_sub(self.bytes)
     }
 }
 
@@ -287,6 +296,14 @@ impl Folder {
         self.reserved.bytes() > 0 || self.history.as_ref().is_some_and(|it| it.index.is_merging())
     }
 
+    /// Whether the `pending` keys should be stored again, since they hold on to much that later ones
+    /// have left in the journal or in memory. That takes room on the disk for a moment.
+    pub fn is_wasteful(&self, pending: &Pending) -> bool {
+        let taken = self.journal.bytes().max(pending.memory_bytes() as u64);
+        let needed = pending.bytes() as u64;
+        taken > WASTE * (needed + self.segment_bytes()) && self.usage.free_bytes > 2 * needed
+    }
+
     /// Adds the key that has just become pending. A new one must fit into the [spare bytes](Self::spare_bytes).
     pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
         self.reserved.take(request);
@@ -330,14 +347,15 @@ impl Folder {
             self.former_acks.forget_before(history.tip().next_slot);
         }
         self.reserved.commit(pending.first_number(), pending.next_number());
-        let last = self.journal.progress();
-        let absent_before = self.tip().map_or(last.absent_before, |it| it.next_slot);
-        let (pending, next_number) = (pending.ranges(), pending.next_number());
-        let progress = Progress { pending, next_number, absent_before };
+        let absent_before = self.tip().map(|it| it.next_slot);
         let has_signed = self.journal.has_signed();
-        if has_signed || progress != *last || now >= self.journal.clock() + CLOCK_STEP {
-            self.journal.write(now, progress, self.segment_bytes());
+        // A history keeps the clock too, so an outage adds nothing to a journal that cannot shrink.
+        let keeps_clock = pending.is_empty() || self.history.is_none();
+        let is_due = keeps_clock && now >= self.journal.clock() + CLOCK_STEP;
+        if is_due || self.journal.lags(pending, absent_before) {
+            self.journal.write(now, pending, absent_before, self.segment_bytes());
         }
+        self.journal.catch_up(pending);
         if has_signed {
             self.journal.sync();
         }
@@ -441,11 +459,14 @@ impl Folder {
         let index = self.history.as_ref().map(|it| &it.index);
         let stored = bytes - index.map_or(0, Index::table_bytes);
         let free_bytes = free_bytes.saturating_add(index.map_or(0, Index::obsolete_bytes));
-        let budget = self.disk_bytes.min(stored.saturating_add(free_bytes));
+        let capacity = stored.saturating_add(free_bytes);
+        let budget = self.disk_bytes.min(capacity);
+        let overdraft = self.journal.pinned_bytes().min(capacity - budget);
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);
         let is_full = bytes >= budget - budget / MARGIN;
-        self.usage = Usage { bytes, batch_bytes, budget, free_bytes, is_full, oldest_age };
+        self.usage =
+            Usage { bytes, batch_bytes, budget, overdraft, free_bytes, is_full, oldest_age };
         Ok(())
     }
 

@@ -8,8 +8,10 @@ use std::collections::VecDeque;
 use tidelog_chain::{Number, Request};
 use tidelog_core::Sealed;
 
+use super::parity;
+
 /// The most that a key takes in the journal beside its envelope, with its place in a list.
-const JOURNAL_BYTES: u64 = 32;
+const JOURNAL_BYTES: usize = 32;
 /// The most that it takes in a batch, a link and the index, beside its envelope.
 const HISTORY_BYTES: u64 = 100;
 
@@ -31,7 +33,7 @@ pub fn room_for(request: &Request) -> u64 {
 }
 
 fn in_journal(request: &Request) -> u64 {
-    request.envelope().bytes().len() as u64 + JOURNAL_BYTES
+    parity::with_parity(request.envelope().bytes().len() + JOURNAL_BYTES) as u64
 }
 
 /// A charter may have it sealed before it is signed.

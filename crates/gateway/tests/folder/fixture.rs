@@ -199,6 +199,8 @@ pub struct Gateway {
     pub predecessors: Predecessors,
     /// Whether the test runs the merges of its index. Otherwise each round does.
     pub leaves_merges: bool,
+    /// Whether its batches reach no validator.
+    pub is_mute: bool,
     actions: VecDeque<Action>,
 }
 
@@ -247,6 +249,7 @@ impl Gateway {
             is_in_order: false,
             predecessors: Vec::new(),
             leaves_merges: false,
+            is_mute: false,
             actions: VecDeque::new(),
         };
         gateway.round().map(|()| gateway)
@@ -270,6 +273,12 @@ impl Gateway {
         self.round()?;
         self.folder.sync_pending();
         self.write()
+    }
+
+    /// Cancels a pending key.
+    pub fn cancel(&mut self, key: u32) -> Result<(), Error> {
+        self.payer.handle_cancellation(self.now, hash(key));
+        self.take([], 0)
     }
 
     pub fn write(&mut self) -> Result<(), Error> {
@@ -341,6 +350,7 @@ impl Gateway {
                 };
                 payer.handle_event(now, call, CarryEvent::Advice(advice));
             }
+            Action::Send(..) if self.is_mute => {}
             Action::Send(call, batch) => {
                 let digest = batch.header.digest(&Counting::of(&**CLUSTER));
                 payer.handle_event(
@@ -357,6 +367,7 @@ impl Gateway {
     /// Stores what there is to store, as the driver does.
     pub fn round(&mut self) -> Result<(), Error> {
         self.payer.handle_timeout(self.now);
+        self.payer.handle_waste(self.folder.is_wasteful(self.payer.pending()));
         let running = self.payer.running_time();
         while let Some(output) = self.payer.poll_output(Timestamp::at(self.now)) {
             match output {

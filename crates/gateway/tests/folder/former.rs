@@ -1,10 +1,10 @@
-//! Folders from before protocol 5 open whole, and forget no key early.
+//! Folders of earlier releases open whole, and forget no key early.
 
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_chain::{Preceding, Role};
+use tidelog_chain::{Backlog, KeyHash, Preceding, Role};
 use tidelog_core::{Beat, Slot};
 use tidelog_gateway::folder::{Folder, Owner};
 use tidelog_gateway::{Error, Refusal};
@@ -56,26 +56,43 @@ fn former_folder(
     (disk, log)
 }
 
-/// A gateway of c7995528 wrote the archive. It paid the keys 0 to 5, 8 and 9, and read 6 and 7 from
-/// another, which lowered the retention. It was stopped after 21 s.
+/// The folder that a gateway of this `release` has written, and whose it is.
+fn unpack(release: &str) -> (tempfile::TempDir, Arc<FolderDisk>, Owner) {
+    let path = tempfile::tempdir().unwrap();
+    let archive = format!("{}/tests/folder/{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let mut tar = Command::new("tar");
+    tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(path.path());
+    assert!(tar.status().unwrap().success());
+    let disk = Arc::new(FolderDisk::open(path.path()).unwrap());
+    let refusal = Folder::open(disk.clone(), owner(), 8_000_000).err();
+    let Some(Error::OtherCluster { found, .. }) = refusal else { panic!("it opens") };
+    (path, disk, Owner { cluster: found, ..owner() })
+}
+
+/// Its gateway paid "first". In an outage it took a list of 20, and cancelled three of its lines.
+#[test]
+fn a_folder_of_fb3491b7_opens_with_its_pending_list_and_cancellations() {
+    let (_path, disk, owner) = unpack("fb3491b7");
+    for format_before in [2, 3] {
+        assert_eq!(disk.read("label", HEAD, 1).unwrap(), [format_before]);
+        let (folder, mut backlog) = Folder::open(disk.clone(), owner, 8_000_000).unwrap();
+        assert!(folder.get(KeyHash::of(b"first")).unwrap().is_some());
+        let keys = |it: &Backlog| Vec::from_iter(it.requests.iter().map(|it| it.1.key()));
+        let line = |line| KeyHash::of(format!("payroll1-{line}").as_bytes());
+        assert_eq!(keys(&backlog), Vec::from_iter((0..20).map(line)));
+        backlog.withdraw_behind([backlog.requests[1].0].into());
+        assert_eq!(keys(&backlog), [0, 10, 12, 14].map(line));
+    }
+}
+
+/// Its gateway paid the keys 0 to 5, 8 and 9, and read 6 and 7 from another, which lowered the
+/// retention. It was stopped after 21 s.
 #[test]
 fn a_folder_of_c7995528_opens_whole_with_the_time_for_which_it_has_run() {
-    let path = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/folder/c7995528.tar.gz");
-    let mut tar = Command::new("tar");
-    assert!(
-        tar.args(["--no-same-owner", "-xzf", archive, "-C"])
-            .arg(path.path())
-            .status()
-            .unwrap()
-            .success()
-    );
-    let disk = Arc::new(FolderDisk::open(path.path()).unwrap());
-    let open = |cluster| Folder::open(disk.clone(), Owner { cluster, ..owner() }, 8_000_000);
-    let Err(Error::OtherCluster { found, .. }) = open(owner().cluster) else { panic!("it opens") };
-    for format_before in [1, 2] {
+    let (_path, disk, owner) = unpack("c7995528");
+    for format_before in [1, 3] {
         assert_eq!(disk.read("label", HEAD, 1).unwrap(), [format_before]);
-        let (folder, backlog) = open(found).unwrap();
+        let (folder, backlog) = Folder::open(disk.clone(), owner, 8_000_000).unwrap();
         assert!((0..10).all(|key| folder.get(hash(key)).unwrap().is_some()));
         let preceding = folder.reach(backlog.running_time).unwrap().preceding;
         let Preceding::Aged(age) = preceding else { panic!("{preceding:?}") };

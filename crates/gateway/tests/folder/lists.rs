@@ -43,14 +43,52 @@ fn a_conflict_withdraws_all_behind_it_in_its_list_and_nothing_of_another() {
 }
 
 #[test]
-fn no_flipped_bit_in_the_journal_leaves_a_gap_in_a_list() {
+fn no_flipped_bit_in_the_journal_costs_a_payment_or_a_cancellation() {
+    let (whole, mut log) = (memory(0), Log::new());
+    let mut gateway = with_lists(&whole, &mut log, &[&[0, 1, 2], &[3]]);
+    gateway.cancel(1).unwrap();
+    let requests = |it: &Gateway| Vec::from_iter(it.payer.pending().iter().map(|it| it.1.clone()));
+    let (path, size) = whole.files().into_iter().find(|it| it.0.starts_with("journal")).unwrap();
+    for bit in 0..8 * size {
+        let disk = Arc::new(whole.snapshot());
+        disk.flip_bit(&path, bit);
+        assert_eq!(requests(&Gateway::open(&disk, SMALL).unwrap()), requests(&gateway), "{bit}");
+    }
+}
+
+/// An entry is lost that has noted a withdrawal or a cancellation, and later ones are not.
+#[test]
+fn no_damage_in_the_journal_revives_a_payment() {
+    let (whole, mut log) = (memory(0), Log::new());
+    let mut gateway = with_lists(&whole, &mut log, &[&[0], &[10, 11], &[20]]);
+    Gateway::open(&memory(0), SMALL).unwrap().pay(&mut log, 10..11, 99).unwrap();
+    gateway.is_mute = true;
+    gateway.run_until(&mut log, |it| it.payer.pending().len() == 2).unwrap();
+    gateway.cancel(20).unwrap();
+    let (path, size) = whole.files().into_iter().find(|it| it.0.starts_with("journal")).unwrap();
+    gateway.is_in_order = false;
+    (30..33).for_each(|key| gateway.take([key], 100).unwrap());
+    let mut losses = 0;
+    for byte in (0..size - 40).step_by(7) {
+        let disk = Arc::new(whole.snapshot());
+        [byte, byte + 30].iter().for_each(|it| disk.flip_bit(&path, 8 * it));
+        let gateway = Gateway::open(&disk, SMALL).unwrap();
+        let pays = |key| gateway.payer.pending().iter().any(|it| *it.1 == request(key, 100));
+        assert!(pays(32) && !pays(11) && !pays(20), "after damage at byte {byte}");
+        losses += usize::from(!pays(0));
+    }
+    assert!(losses > 0, "all damage was repaired");
+}
+
+#[test]
+fn no_damage_in_the_journal_leaves_a_gap_in_a_list() {
     let (whole, mut log, list) = (memory(0), Log::new(), [0, 1, 2, 3]);
     drop(with_lists(&whole, &mut log, &[&list]));
     let (path, size) = whole.files().into_iter().find(|it| it.0.starts_with("journal")).unwrap();
     let mut shortest = list.len();
     for byte in (0..size).step_by(7) {
         let (disk, mut log) = (Arc::new(whole.snapshot()), log.clone());
-        disk.flip_bit(&path, 8 * byte);
+        (byte..size.min(byte + 64)).for_each(|it| disk.flip_bit(&path, 8 * it));
         Gateway::open(&disk, SMALL).unwrap().finish(&mut log).unwrap();
         let paid = Vec::from_iter(log.positions.into_keys());
         assert!(list.starts_with(&paid), "{paid:?} after damage at byte {byte}");

@@ -94,7 +94,6 @@ impl World {
         it.config.validators = self.seats_from(it.config.validators[0]);
         read_view_keys(&it.config);
         let pending = it.machine.pending();
-        let request = |number| Some((number, pending.get(number)?.clone()));
         let backlog = Backlog {
             signings: it.signings.clone(),
             next_number: pending.next_number(),
@@ -102,7 +101,8 @@ impl World {
             taken_at: BTreeMap::new(),
             running_time: it.machine.running_time(),
             answered_at: None,
-            requests: pending.ranges().into_iter().flatten().filter_map(request).collect(),
+            requests: pending.iter().map(|(number, it)| (number, it.clone())).collect(),
+            cancelled: Default::default(),
             absent_before: it.tip.unwrap_or(Tip::FIRST).next_slot,
         };
         if has_lost_history {
@@ -136,7 +136,7 @@ impl World {
     /// Has a gateway cancel `key`, if that is pending there.
     pub fn cancel_key(&mut self, id: GatewayId, key: KeyHash) {
         let Some(it) = self.gateways.get_mut(&id) else { return };
-        drop(it.machine.handle_cancellation(self.now, key));
+        it.machine.handle_cancellation(self.now, key);
         self.poll_gateway(id);
     }
 
