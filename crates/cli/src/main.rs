@@ -125,7 +125,7 @@ fn main() -> ExitCode {
 
 fn fail(error: anyhow::Error) -> ExitCode {
     let _ = writeln!(io::stderr(), "error: {error:#}");
-    ExitCode::FAILURE
+    if error.is::<read::Discard>() { read::Discard::EXIT_CODE.into() } else { ExitCode::FAILURE }
 }
 
 fn run(command: Command) -> Result<()> {

@@ -1,10 +1,11 @@
 //! `tidelog read`: prints entries, each after it has been checked against f + 1 acks.
 
+use std::fmt;
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::Result;
 use serde_json::json;
-use tidelog_client::{Client, Options, Page, Read, Select};
+use tidelog_client::{Client, Error, Options, Page, Read, Select};
 use tidelog_core::{Envelope, Position, Slot, SlotKind, Timestamp, ValidatorId};
 use tidelog_verdict::lines::{in_json, print_entry, print_time, printable};
 
@@ -77,6 +78,21 @@ pub struct Args {
     view_keys: ViewKeyChoice,
 }
 
+/// Marks the error of a read whose output is refuted from this slot on.
+#[derive(Debug)]
+pub struct Discard(Slot);
+
+impl Discard {
+    /// No other failure has it, so a supervisor can be told not to start the read again.
+    pub const EXIT_CODE: u8 = 3;
+}
+
+impl fmt::Display for Discard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "discard_from={}", self.0)
+    }
+}
+
 /// What the last page says.
 struct End {
     validator: ValidatorId,
@@ -119,12 +135,15 @@ async fn read_entries(client: &Client, args: &Args) -> Result<Option<End>> {
     let select =
         Select { from: from.slot, since, until, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
-    let mut may_hint = !args.view_keys.sealed;
+    let mut may_hint = true;
     while left > 0
         && let Some(page) = reader.next().await
     {
-        let page = page.map_err(with_remedy)?;
-        let is_shut_out = !page.unreadable.is_empty() && !client.view_keys().has_a_party();
+        let page = page.map_err(|error| match error {
+            Error::Misled(slot) => with_remedy(error).context(Discard(slot)),
+            error => with_remedy(error),
+        })?;
+        let is_shut_out = !page.unreadable.is_empty() && client.view_keys().is_shut_out();
         if is_shut_out && std::mem::take(&mut may_hint) {
             eprintln!(
                 "No view key was found, so every sealed payment is listed as foreign. To read your \

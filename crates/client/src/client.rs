@@ -23,9 +23,9 @@ use crate::read::Scope;
 use crate::recent_head::Head;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
-    Alerts, EntryReader, Error, ForkWatch, Landmark, Options, Reached, Read, Reader, Receipts,
-    Saved, Saves, Scan, Select, Sender, StatementWriter, Traffic, ViewKeys, audit, charters,
-    fresh_acks, period, pipeline, text,
+    Alerts, Delivery, EntryReader, Error, ForkWatch, Landmark, Options, Reached, Read, Reader,
+    Receipts, Saved, Saves, Scan, Select, Sender, StatementWriter, Traffic, ViewKeys, audit,
+    charters, fresh_acks, period, pipeline, text,
 };
 
 /// What a validator may let a client do.
@@ -118,7 +118,24 @@ impl Client {
 
     /// Starts a read of what counts: each payment once, with its payer.
     pub fn entries(&self, select: Select) -> EntryReader {
-        EntryReader::new(self.validators.clone(), select)
+        let delivery = self.delivery(&select);
+        EntryReader::new(self.validators.clone(), select, Some(delivery))
+    }
+
+    /// The same for a caller that holds pages back before it gives them out. It must review them with
+    /// a [`Self::delivery`] of its own, since this reader never fails with [`Error::Misled`].
+    pub fn read_ahead(&self, select: Select) -> EntryReader {
+        EntryReader::new(self.validators.clone(), select, None)
+    }
+
+    /// What keeps track of the pages that such a caller gives out.
+    pub fn delivery(&self, select: &Select) -> Delivery {
+        Delivery::new(self.validators.clone(), select.topic.is_some(), select.from)
+    }
+
+    /// The slot of the newest [`Error::Misled`] that any of its reads may have been given.
+    pub fn last_refuted(&self) -> Option<Slot> {
+        self.validators.reviews.record.borrow().refutations.last().map(|it| it.slot)
     }
 
     /// A watch over a read of entries that continues the log in which `last` was read. One that `follows` outlasts failures.
@@ -129,6 +146,12 @@ impl Client {
     /// Where the log's time reaches `time`, or that it has not yet. Both are proven.
     pub async fn find_time(&self, time: Timestamp) -> Result<Reached, Error> {
         period::find(&self.validators, time, false).await
+    }
+
+    /// The same for the end of a period. If `until` has passed by this machine's clock, it waits for
+    /// the log to reach it, or fails.
+    pub async fn find_end(&self, until: Timestamp) -> Result<Reached, Error> {
+        period::find_end(&self.validators, until).await
     }
 
     /// Starts the statement of `topic` for a `period` that is over.
@@ -311,7 +334,8 @@ impl Client {
             ))
         })?;
         let mut clone = self.clone();
-        let Validators { epochs, options, .. } = &mut clone.validators;
+        let Validators { epochs, options, reviews, late_check, .. } = &mut clone.validators;
+        (*reviews, *late_check) = Default::default();
         Arc::make_mut(options).signers = signers;
         *epochs = epochs.with(options.clone());
         Ok(clone)

@@ -3,12 +3,16 @@
 //! A signed payment counts where it stands, so its reader remembers nothing and never looks back. Only the
 //! unsigned payments of early releases have copies, and need the counter of rule E3.
 //!
+//! Only [`Peeked::take`] moves a reader on, and it cannot wait or fail. So whatever a caller cancels,
+//! it gets every entry.
+//!
 //! A reader that is resumed again and again polls the log. A source that is cut off, or lies, could tell it for
 //! ever that there is little or nothing new. So a read goes on at a second source when the first has ended it: if
 //! the log was already proven to be longer, and in any case once in [`ATTEMPT_TIMEOUT`]. A new reader that finds
 //! nothing does so at once, since it may stand in for one that has waited long.
 
 use std::collections::HashMap;
+use std::future::pending;
 use std::iter::empty;
 use std::sync::Arc;
 
@@ -24,7 +28,9 @@ use crate::members::numbered;
 use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
-use crate::{Entry, Error, Landmark, Origin, Page, PeriodError, Reached, Read, Reader, period};
+use crate::{
+    Delivery, Entry, Error, Landmark, Origin, Page, PeriodError, Reached, Read, Reader, period,
+};
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
@@ -36,7 +42,8 @@ pub struct Select {
     pub from: Slot,
     /// Only the entries of this time or a later one (rule T8).
     pub since: Option<Timestamp>,
-    /// Only those of an earlier time. If the log has reached it, the read has all of them or fails. A follower ends there.
+    /// Only those of an earlier time. If it has passed, by the log's time or the reader's clock, the read has all of them or fails.
+    /// A follower ends there.
     pub until: Option<Timestamp>,
     /// Only the payments of this topic, at little more than their size, and with proof that none is
     /// missing. Unless the read is raw, that waits until f + 1 validators have downloaded them, or until
@@ -100,6 +107,48 @@ pub struct Entries {
     pub stream: u64,
 }
 
+/// Where a page is from, which tells whether it continues the log of earlier ones.
+#[derive(Clone, Copy, Debug)]
+#[allow(missing_docs, reason = "they are those of `Entries`")]
+pub struct Provenance {
+    pub validator: ValidatorId,
+    pub landmark: Option<Landmark>,
+    pub stream: u64,
+}
+
+/// A reader's next page. If this is dropped, the reader has not moved.
+#[must_use]
+pub struct Peeked<'a> {
+    reader: &'a mut EntryReader,
+    /// The slot after the page.
+    next: Slot,
+}
+
+impl Peeked<'_> {
+    /// Where it is from.
+    pub fn provenance(&self) -> Provenance {
+        let page = self.reader.unjudged.as_ref().expect("it was prepared");
+        Provenance { validator: page.validator, landmark: page.landmark, stream: page.stream }
+    }
+
+    /// Moves the reader past the page.
+    pub fn take(self) -> Entries {
+        let Self { reader, next } = self;
+        let page = reader.unjudged.as_mut().expect("it was prepared");
+        let counter = &mut reader.counter;
+        let entries = page.entries.extract_if(.., |entry| entry.position.slot < next);
+        let entries =
+            entries.filter(|it| copy(it).is_none_or(|(slot, it)| counter.counts(slot, it)));
+        let unreadable = page.unreadable.extract_if(.., |it| it.position.slot < next).collect();
+        let judged = Entries { entries: entries.collect(), unreadable, next, ..*page };
+        counter.passed(next);
+        (reader.from, reader.has_given_page) = (next, true);
+        reader.unjudged.take_if(|page| page.next == next);
+        reader.delivery.iter_mut().for_each(|it| it.advance(next));
+        judged
+    }
+}
+
 impl Entries {
     /// The entries and the unreadable payments together, in the log's order.
     pub fn into_all(self) -> Vec<Entry> {
@@ -116,6 +165,8 @@ impl Entries {
 pub struct EntryReader {
     source: Source,
     reader: Reader,
+    /// `None` if the caller keeps it.
+    delivery: Option<Delivery>,
     unsigned: bool,
     needs_view_keys: bool,
     since: Option<Timestamp>,
@@ -144,18 +195,28 @@ pub struct EntryReader {
 }
 
 impl EntryReader {
-    pub(crate) fn new(validators: Validators, select: Select) -> Self {
+    pub(crate) fn new(validators: Validators, select: Select, delivery: Option<Delivery>) -> Self {
         let Select { from, since, until, topic, follow, current, unsigned, verify } = select;
         let cluster = validators.epochs.members().committee.id();
         let memos = |folder| {
             Memos::new(folder, validators.options.memo_bytes, cluster, topic.as_deref(), verify)
         };
         let (memos, wanted) = (validators.options.memos.clone().map(memos), Box::new(|_: &_| true));
-        let source =
-            Source { validators, topic, verify, follow, end: None, wanted, witness: None, memos };
+        let source = Source {
+            validators,
+            topic,
+            verify,
+            follow,
+            end: None,
+            at_least: Slot(0),
+            wanted,
+            witness: None,
+            memos,
+        };
         Self {
             reader: source.open(from, None, Read { follow, current, ..Read::default() }),
             counter: Counter::new(&source.validators, from),
+            delivery,
             names: HashMap::new(),
             needs_view_keys: source.topic.is_some(),
             unsigned,
@@ -193,12 +254,47 @@ impl EntryReader {
 
     /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
     pub async fn next(&mut self) -> Option<Result<Entries, Error>> {
+        Some(self.peek().await?.map(Peeked::take))
+    }
+
+    /// The same for a caller that has to wait for something else before it can keep the entries.
+    pub async fn peek(&mut self) -> Option<Result<Peeked<'_>, Error>> {
         if self.failed {
             return None;
         }
-        let entries = self.advance().await;
-        self.failed = entries.is_err();
-        entries.transpose()
+        let next = self.prepare_and_review().await;
+        self.failed = next.is_err();
+        Some(next.transpose()?.map(|next| Peeked { reader: self, next }))
+    }
+
+    async fn prepare_and_review(&mut self) -> Result<Option<Slot>, Error> {
+        loop {
+            self.review()?;
+            let refutation = self.delivery.as_ref().map(Delivery::refutation);
+            let refutation =
+                async { refutation.map_or(pending().left_future(), FutureExt::right_future).await };
+            let next = tokio::select! {
+                biased;
+                next = self.prepare_in_period() => next,
+                () = refutation => continue,
+            };
+            if !self.review()? || next.is_err() {
+                return next;
+            }
+        }
+    }
+
+    /// Fails if what it has given is refuted. If the client has learnt anything else that matters,
+    /// it drops what it has read beyond that, and returns true.
+    fn review(&mut self) -> Result<bool, Error> {
+        self.reader.review();
+        let has_unreadable = self.unjudged.as_ref().is_some_and(|it| !it.unreadable.is_empty());
+        let Some(delivery) = &mut self.delivery else { return Ok(false) };
+        let is_stale = delivery.review(has_unreadable)?;
+        if is_stale {
+            self.reopen();
+        }
+        Ok(is_stale)
     }
 
     /// Starts a new read after the entries that were returned, also if this one has ended or failed. It
@@ -248,25 +344,33 @@ impl EntryReader {
             return Err(PeriodError::Empty.into());
         }
         let (validators, follow) = (&self.source.validators, self.source.follow);
-        let find = |time: Option<Timestamp>| async move {
-            let Some(time) = time else { return Ok(None) };
-            period::find(validators, time, follow).await.map(Some)
+        let find = |time: Option<Timestamp>, is_end| async move {
+            match time {
+                Some(time) if is_end && !follow => {
+                    period::find_end(validators, time).await.map(Some)
+                }
+                Some(time) => period::find(validators, time, follow).await.map(Some),
+                None => Ok(None),
+            }
         };
         let since = self.since.filter(|_| !self.has_found_start);
-        let (start, end) = tokio::try_join!(find(since), find(self.until))?;
+        let (start, end) = tokio::try_join!(find(since, false), find(self.until, true))?;
         if let Some(Reached::At(slot) | Reached::NotYet { end: slot, .. }) = start {
             self.from = self.from.max(slot);
             self.counter = Counter::new(validators, self.from);
         }
-        if let Some(Reached::At(slot)) = end {
-            self.source.end = Some(slot);
+        match end {
+            Some(Reached::At(slot)) => self.source.end = Some(slot),
+            Some(Reached::NotYet { end, .. }) => self.source.at_least = end,
+            None => {}
         }
         (self.must_search, self.has_found_start) = (false, true);
         self.reopen();
         Ok(())
     }
 
-    async fn advance(&mut self) -> Result<Option<Entries>, Error> {
+    /// As [`Self::prepare`], but a read that begins behind its period has one empty page.
+    async fn prepare_in_period(&mut self) -> Result<Option<Slot>, Error> {
         if self.must_search {
             self.search().await?;
         }
@@ -283,20 +387,10 @@ impl EntryReader {
                 landmark: None,
                 stream: 0,
             };
-            return Ok((!std::mem::replace(&mut self.has_given_page, true)).then_some(last));
+            self.unjudged = (!self.has_given_page).then_some(last);
+            return Ok((!self.has_given_page).then_some(next));
         }
-        let Some(next) = self.prepare().await? else { return Ok(None) };
-        let page = self.unjudged.as_mut().expect("it was prepared");
-        let counter = &mut self.counter;
-        let entries = page.entries.extract_if(.., |entry| entry.position.slot < next);
-        let entries =
-            entries.filter(|it| copy(it).is_none_or(|(slot, it)| counter.counts(slot, it)));
-        let unreadable = page.unreadable.extract_if(.., |it| it.position.slot < next).collect();
-        let judged = Entries { entries: entries.collect(), unreadable, next, ..*page };
-        counter.passed(next);
-        (self.from, self.has_given_page) = (next, true);
-        self.unjudged.take_if(|page| page.next == next);
-        Ok(Some(judged))
+        self.prepare().await
     }
 
     /// Gets an unjudged page, and returns before which of its slots the counter can judge it.
@@ -410,7 +504,6 @@ impl EntryReader {
                     }
                     return Ok(Some(page));
                 }
-                Some(Err(error @ Error::Misled(_))) => return Err(error),
                 // The second source has proven that the log goes on, and the signers do not attest to that.
                 Some(Err(error @ Error::Unattested(_))) if self.from < self.proven_length() => {
                     return Err(error);

@@ -159,7 +159,8 @@ pub enum Error {
     #[error("{0}")]
     Unattested(String),
     /// Signers have lied together with a payer, and that came out only after a read by topic had
-    /// taken their word. [`Alerts::faulty`](crate::Alerts::faulty) names them.
+    /// taken their word. [`Alerts::faulty`](crate::Alerts::faulty) names them. Whatever a read by
+    /// topic of this client has given from this slot on is void. A read that begins there is sound.
     #[error(
         "discard what this read has given from slot {0} on: it rested on signers that have lied \
          together with a payer"
@@ -173,6 +174,12 @@ pub enum Error {
         "the log has no time yet, since no validator that believes its clock has dated a block"
     )]
     TimeNotAgreed,
+    /// A period has ended by the reader's clock, and the log, whose time this is, may yet add to it.
+    #[error(
+        "the period is over by this machine's clock, but the log's time is only {0}; try again, and \
+         if this lasts, compare this machine's clock with the validators'"
+    )]
+    TimeLags(Timestamp),
     /// What the sources have sent would not pass as a statement.
     #[error("the statement would not verify")]
     Statement(#[from] StatementError),
@@ -218,6 +225,7 @@ impl Error {
                 | LostProof(_)
                 | Unstored(_)
                 | TimeNotAgreed
+                | Self::TimeLags(_)
         )
     }
 

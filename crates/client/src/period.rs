@@ -3,12 +3,12 @@
 //! A source shows the two blocks between which the time comes. Or it orders a barrier, which shows that the time has not come.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
 use tidelog_core::{Block, Committee, Slot, TimeProof, Timestamp};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::audit::Auditor;
 use crate::connection::Stub;
@@ -19,8 +19,10 @@ use crate::race::first_answer;
 use crate::validators::Validators;
 use crate::{Error, PeriodError};
 
-/// How soon a follower asks again whether a new log has got its time.
+/// How soon a read asks again whether the log has got a time, or a later one.
 const PAUSE: Duration = Duration::from_millis(500);
+/// How long a read waits for the log's time to reach one that has passed by the reader's clock.
+const LAG_WAIT: Duration = Duration::from_secs(10);
 
 /// Where the log's time reaches some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,20 @@ pub(crate) async fn find(
         match search(validators, time, follows).await {
             Err(Error::TimeNotAgreed) if follows => sleep(PAUSE).await,
             found => return Ok(found?.0),
+        }
+    }
+}
+
+/// Where a period ends for a read that does not follow. A block's time can lag behind the reader's
+/// clock, and the reader would take a period for finished to which the log may still add.
+pub(crate) async fn find_end(validators: &Validators, until: Timestamp) -> Result<Reached, Error> {
+    let is_over = until <= Timestamp::at(UNIX_EPOCH.elapsed().unwrap_or_default());
+    let give_up_at = Instant::now() + LAG_WAIT.min(validators.options.timeout);
+    loop {
+        match find(validators, until, false).await? {
+            Reached::NotYet { .. } if is_over && Instant::now() < give_up_at => sleep(PAUSE).await,
+            Reached::NotYet { time, .. } if is_over => return Err(Error::TimeLags(time)),
+            reached => return Ok(reached),
         }
     }
 }

@@ -27,7 +27,7 @@ use crate::repeats::Repeats;
 use crate::sources::Plan;
 use crate::unserved::cause;
 use crate::validators::Validators;
-use crate::vetting::Vetting;
+use crate::vetting::{Unheard, Vetting};
 use crate::{Error, Page};
 
 /// A plain read that lasts this long asks for a head to end at.
@@ -92,6 +92,10 @@ pub(crate) struct Scope {
     pub never_falls_back: bool,
     /// The read ends before this slot, and not sooner.
     pub until: Option<Slot>,
+    /// The log is proven to have these slots, so no source that lags ends the read sooner.
+    pub at_least: Slot,
+    /// Whether an application is given its pages, and so must be told if one is refuted.
+    pub is_delivered: bool,
     /// Whom to ask first.
     pub first: Option<ValidatorId>,
     /// The read fails once no page has been on its way for this long, whoever is left to ask.
@@ -112,7 +116,7 @@ pub struct Reader {
     reads_whole: bool,
     /// While it downloads whole batches for lack of attestations: how long it has waited for the next page.
     fallback: Option<Duration>,
-    /// The end of the slots that pages had proven to exist before that.
+    /// The end of the slots that were proven to exist before the present requests.
     proven: Slot,
     /// The epoch in which those two were started.
     epoch: u64,
@@ -142,7 +146,7 @@ impl Reader {
             vetting: None,
             reads_whole: validators.options.offline.is_some(),
             fallback: None,
-            proven: Slot(0),
+            proven: scope.at_least,
             epoch: validators.epochs.newest(),
             failure: None,
             next: read.from.slot.minus(read.mark_repeats.unwrap_or(0)),
@@ -174,6 +178,11 @@ impl Reader {
     pub(crate) async fn hear_all(&mut self, patience: Duration) -> Result<bool, Error> {
         let Some(vetting) = &self.vetting else { return Ok(false) };
         vetting.hear_all(patience).await
+    }
+
+    /// Takes note of the attestations that have come for the pages so far.
+    pub(crate) fn review(&self) {
+        drop(self.vetting.as_ref().map(|it| it.review()));
     }
 
     /// Closes the streams, and forgets any failure. The next page is asked for anew.
@@ -210,9 +219,6 @@ impl Reader {
             let falls_back = may_fall_back
                 && fallbacks(&self.validators, |it| it.covers(self.next)).unwrap_or(false);
             if falls_back != self.fallback.is_some() {
-                if let Some(vetting) = &self.vetting {
-                    vetting.hear_all(Duration::ZERO).await?;
-                }
                 self.proven = self.proven_end().unwrap_or_default();
                 (self.race, self.vetting) = (None, None);
                 self.fallback = falls_back.then_some(Duration::ZERO);
@@ -224,8 +230,12 @@ impl Reader {
                 }
             }
             if takes_signers && self.vetting.is_none() {
-                self.vetting =
-                    Vetting::start(&self.validators, self.next, self.scope.keeps_evidence)?;
+                let unheard = match self.scope {
+                    Scope { keeps_evidence: true, .. } => Unheard::Awaited,
+                    Scope { is_delivered: true, .. } => Unheard::Reviewed,
+                    _ => Unheard::Dropped,
+                };
+                self.vetting = Vetting::start(&self.validators, self.next, unheard)?;
             }
             let Some(vetting) = self.vetting.clone() else { return self.receive().await };
             let follows = self.read.follow;

@@ -16,6 +16,8 @@ pub(crate) struct Source {
     pub follow: bool,
     /// The slot before which the read ends, once that is known.
     pub end: Option<Slot>,
+    /// While that is not, a length that the log is proven to have had since the read began.
+    pub at_least: Slot,
     pub wanted: Box<dyn Fn(&Payment) -> bool + Send + Sync>,
     /// Who served the last page. It has the slots before that, which home may lack.
     pub witness: Option<ValidatorId>,
@@ -26,7 +28,8 @@ pub(crate) struct Source {
 impl Source {
     /// Starts `read` at `from`, and asks `first` before home.
     pub fn open(&self, from: Slot, first: Option<ValidatorId>, read: Read) -> Reader {
-        self.start(from, read, Scope { first, until: self.end, ..Scope::default() })
+        let (until, at_least) = (self.end, self.at_least);
+        self.start(from, read, Scope { first, until, at_least, ..Scope::default() })
     }
 
     pub fn look_back(&self, from: Slot, until: Slot) -> Reader {
@@ -36,7 +39,11 @@ impl Source {
 
     fn start(&self, from: Slot, read: Read, scope: Scope) -> Reader {
         let read = Read { from: Position { slot: from, index: 0 }, verify: self.verify, ..read };
-        Reader::new(self.validators.clone(), read, Scope { topic: self.topic.clone(), ..scope })
+        Reader::new(
+            self.validators.clone(),
+            read,
+            Scope { topic: self.topic.clone(), is_delivered: true, ..scope },
+        )
     }
 
     /// The copies of unsigned payments before `end`. A liar can send more than was asked for.

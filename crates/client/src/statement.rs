@@ -30,6 +30,11 @@ pub struct StatementWriter {
     reader: Reader,
     /// The slot after those that it has given.
     next: Slot,
+    /// The page from there on, until it is confirmed.
+    unconfirmed: Option<crate::Page>,
+    /// The line of a confirmed page, until the checker has taken it.
+    unchecked: Option<StatementLine>,
+    failure: Option<Error>,
     cross_check: CrossCheck,
     /// In the place of those, at an offline mirror: the lines that it has made from whole batches.
     offline: Option<Streaming<Page>>,
@@ -79,6 +84,9 @@ impl StatementWriter {
             )?,
             reader: Reader::new(validators.clone(), Read { from, ..Read::default() }, scope),
             next: from.slot,
+            unconfirmed: None,
+            unchecked: None,
+            failure: None,
             offline,
             cross_check: CrossCheck::new(&validators, topic, end),
             unsent: [StatementLine::Statement(heading)].into(),
@@ -90,8 +98,17 @@ impl StatementWriter {
         })
     }
 
-    /// The next line, or `None` once the statement is complete.
+    /// The next line, or `None` once the statement is complete. Cancelling this loses nothing, and
+    /// an error is final.
     pub async fn next(&mut self) -> Result<Option<StatementLine>, Error> {
+        if self.failure.is_none() {
+            self.failure = self.make_lines().await.err();
+        }
+        self.failure.clone().map_or_else(|| Ok(self.unsent.pop_front()), Err)
+    }
+
+    async fn make_lines(&mut self) -> Result<(), Error> {
+        self.check_page().await?;
         while self.unsent.is_empty() && self.checker.finish().is_err() {
             let evidence = self.next_evidence().await?;
             let cluster = self.validators.epochs.members().cluster.clone();
@@ -100,10 +117,11 @@ impl StatementWriter {
                 self.handovers += 1;
             }
             if let Some(line) = evidence {
-                self.add_page(line).await?;
+                self.unchecked = Some(self.shorten(line)?);
+                self.check_page().await?;
             }
         }
-        Ok(self.unsent.pop_front())
+        Ok(())
     }
 
     async fn next_evidence(&mut self) -> Result<Option<StatementLine>, Error> {
@@ -126,12 +144,15 @@ impl StatementWriter {
                 .map_err(|it| it.by(source))?;
             return Ok(Some(line));
         }
-        let page = self.reader.next().await.ok_or(StatementError::EarlyEnd)??;
-        let slots = std::mem::replace(&mut self.next, page.next)..page.next;
+        let page = match &mut self.unconfirmed {
+            Some(page) => page,
+            none => none.insert(self.reader.next().await.ok_or(StatementError::EarlyEnd)??),
+        };
         if let Some(StatementLine::Attested { .. }) = page.evidence.as_deref() {
-            self.cross_check.confirm(&mut self.reader, slots, &page).await?;
+            self.cross_check.confirm(&mut self.reader, self.next..page.next, page).await?;
         }
-        Ok(page.evidence.map(|line| *line))
+        self.next = page.next;
+        Ok(self.unconfirmed.take().and_then(|it| it.evidence).map(|line| *line))
     }
 
     /// Closes its requests, whose untaken pages count against this client at their sources. It goes
@@ -145,7 +166,8 @@ impl StatementWriter {
         self.payments
     }
 
-    async fn add_page(&mut self, mut line: StatementLine) -> Result<(), Error> {
+    /// Leaves out of `line` what earlier lines have, and adds the list of mirrors if it needs that.
+    fn shorten(&mut self, mut line: StatementLine) -> Result<StatementLine, Error> {
         if let StatementLine::Attested { page, .. } = &mut line {
             if let Some(list) = self.mirrors.take_if(|_| page.acks.iter().any(|it| it.epoch == 0)) {
                 self.add(StatementLine::Mirrors(list))?;
@@ -156,15 +178,23 @@ impl StatementWriter {
                 self.chain = (page.blocks.clone(), page.acks.clone());
             }
         }
+        Ok(line)
+    }
+
+    async fn check_page(&mut self) -> Result<(), Error> {
         // Each round proves another key faulty, or fails.
-        loop {
-            let slot = match self.add(line.clone()) {
+        while let Some(line) = self.unchecked.clone() {
+            let slot = match self.add(line) {
                 Err(StatementError::Disputed(slot)) if self.offline.is_none() => slot,
-                outcome => return self.disclose(&outcome?),
+                outcome => {
+                    self.unchecked = None;
+                    return self.disclose(&outcome?);
+                }
             };
             let proof = Box::new(whole_slot(&self.validators, slot).await?);
             self.add(StatementLine::Faulty { slot, proof })?;
         }
+        Ok(())
     }
 
     /// Returns the period's payments in `line`.

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tidelog_core::{Cluster, Culprit, NodeId, Thresholds, ValidatorId, Verifier};
 use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::connection::{Connection, Stub};
 use crate::epochs::Epochs;
@@ -18,6 +19,7 @@ use crate::members::{no_validator, numbered};
 use crate::meter::Arrived;
 use crate::past::Past;
 use crate::ranking::Ranking;
+use crate::reviews::Reviews;
 use crate::sources::{Plan, Role};
 use crate::{Error, Options, ViewKeys};
 
@@ -52,6 +54,9 @@ pub(crate) struct Validators {
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     pub ranking: Ranking,
+    pub reviews: Reviews,
+    /// The task that works on those.
+    pub late_check: Arc<Mutex<Option<AbortOnDropHandle<()>>>>,
     /// Set by a user whose requests can leave a copy in the log at each validator.
     pub leaves_copies: bool,
 }
@@ -71,6 +76,8 @@ impl Validators {
             recent,
             remembered,
             ranking,
+            reviews: Reviews::default(),
+            late_check: Arc::default(),
             leaves_copies,
         };
         // A client that keeps to one node may keep to a mirror.

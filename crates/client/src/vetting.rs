@@ -1,49 +1,59 @@
 //! Holding each page of a read by topic until its signers have attested to it (rules U5 and X15).
 //!
-//! [`Payee`] decides. This gets it the attestations and batches that it asks for, and says why a read waits.
+//! [`Payee`](tidelog_core::Payee) decides. This gets it the attestations and batches that it asks for, and says why a read waits.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tidelog_core::{
-    Attestation, Block, Charter, Claim, ClaimedSlot, Committee, Culprit, Digest, NodeId, Payee,
-    Ruling, Signers, Slot, Stance,
+    Attestation, Block, Charter, Claim, ClaimedSlot, Committee, Culprit, Digest, NodeId, Ruling,
+    Signers, Slot, Stance,
 };
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Error;
 use crate::attestations::{FromSigner, Received, Subscription};
-use crate::chains::{Chains, JudgedBatch};
 use crate::fallbacks::Shortage;
 use crate::findings::SharedFindings;
+use crate::judging::{judge_batch, judge_block};
 use crate::members::numbered;
+use crate::reviews::has_stance;
 use crate::unserved::cause;
 use crate::validators::Validators;
+use crate::{Error, late_check};
 
 /// How long a read waits in silence for signers that are down or late.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// How often it looks whether that time is up, and how soon a disputed batch is asked for again.
+/// How often it looks whether that time is up.
 const TICK: Duration = Duration::from_millis(250);
 /// A source that attests this much later than enough other signers holds its readers up.
 const LAG: Duration = Duration::from_millis(500);
 /// For how many accepted claims a slower signer's dissent is still noticed.
 const REVIEWED: usize = 64;
-/// How many batches of a contested block are fetched at once.
-const FETCHED_AT_ONCE: usize = 8;
 
 /// An accepted claim, with the ranks of the signers whose attestations have yet to come.
 type Accepted = (Claim, Vec<usize>);
+
+/// What becomes of the claims that a read accepts before all signers are heard.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Unheard {
+    /// The client [reviews](crate::reviews) them, and a [`Delivery`](crate::Delivery) tells the application.
+    Reviewed,
+    /// The read calls [`Vetting::hear_all`] after each page.
+    Awaited,
+    /// Nothing, since the read gives its pages to nobody.
+    Dropped,
+}
 
 /// All requests of one read in one epoch share it. Dropping it ends the requests to the signers.
 pub(crate) struct Vetting {
     /// With connections that carry no pages, behind which attestations would queue.
     validators: Validators,
+    epoch: u64,
     committee: Arc<Committee>,
     charter: Arc<Charter>,
     findings: SharedFindings,
@@ -54,9 +64,8 @@ pub(crate) struct Vetting {
     held: Mutex<Option<(Instant, Claim)>>,
     /// The last accepted claims to which not every signer agrees so far.
     accepted: Mutex<VecDeque<Accepted>>,
-    /// How many of those are kept.
-    reviewed: usize,
-    /// The start of the first block whose accepted claim has been refuted.
+    unheard: Unheard,
+    /// The start of the first block whose accepted claim has been refuted, unless the client is told that.
     misled_at: OnceLock<Slot>,
     /// How far enough signers had attested at some recent time.
     pacemaker: Mutex<(Instant, Slot)>,
@@ -66,14 +75,14 @@ pub(crate) struct Vetting {
 
 impl Vetting {
     /// Begins to follow the signers at `from`. It is `None` for a client that relies on checkpoints.
-    /// A read that `hears_all` must call [`Self::hear_all`] after each page.
     pub fn start(
         validators: &Validators,
         from: Slot,
-        hears_all: bool,
+        unheard: Unheard,
     ) -> Result<Option<Arc<Self>>, Error> {
         let (members, validators) = (validators.epochs.members(), validators.beside_pages());
         let Some(findings) = members.findings.clone()? else { return Ok(None) };
+        late_check::start(&validators);
         let signers = findings.borrow().payee.signers().clone();
         let received = watch::Sender::new(Received::new(from, signers.iter().count()));
         let subscriptions = signers.iter().enumerate().map(|(rank, signer)| {
@@ -85,6 +94,7 @@ impl Vetting {
             (subscriptions.collect(), Default::default());
         Ok(Some(Arc::new(Self {
             validators,
+            epoch: members.epoch(),
             committee: members.committee.clone(),
             charter: members.cluster.charter(),
             findings,
@@ -93,7 +103,7 @@ impl Vetting {
             _subscriptions,
             held,
             accepted,
-            reviewed: if hears_all { usize::MAX } else { REVIEWED },
+            unheard,
             misled_at,
             pacemaker: Mutex::new((Instant::now(), from)),
             alert,
@@ -120,7 +130,9 @@ impl Vetting {
                     let reason = self.explain(Some(&claim));
                     return Err(Error::FalseAnswer { validator: numbered(source), reason });
                 }
-                Ruling::Judge(slot) => self.judge_batch(source, &claim, slot),
+                Ruling::Judge(slot) => {
+                    judge_batch(&self.validators, &self.findings, (source, claim.clone()), slot);
+                }
                 Ruling::JudgeBlock => self.judge_block(),
                 Ruling::Wait => {}
             }
@@ -194,8 +206,10 @@ impl Vetting {
             let is_all = self.accepted.lock().iter().all(|(it, _)| it.block().first_slot >= next);
             if !self.findings.borrow().is_contested() {
                 if is_all || began.elapsed() >= patience || !self.may_hear_more() {
-                    // Later claims are of a page that another source has yet to give.
-                    self.accepted.lock().retain(|(it, _)| it.end() > next);
+                    if self.unheard == Unheard::Awaited {
+                        // Later claims are of a page that another source has yet to give.
+                        self.accepted.lock().retain(|(it, _)| it.end() > next);
+                    }
                     return Ok(is_all);
                 }
             } else if self.cannot_judge_since(began) {
@@ -284,11 +298,12 @@ impl Vetting {
         unheard
     }
 
-    /// Gives the accepted claims the attestations that have come since. It fails for good once one
-    /// of those claims is refuted.
-    fn review(&self) -> Result<(), Error> {
+    /// Gives the accepted claims the attestations that have come since. Unless the client reviews
+    /// those claims, it fails for good once one of them is refuted.
+    pub fn review(&self) -> Result<(), Error> {
         let mut accepted = self.accepted.lock();
-        let mut surplus = accepted.len().saturating_sub(self.reviewed);
+        let kept = if self.unheard == Unheard::Awaited { usize::MAX } else { REVIEWED };
+        let mut surplus = accepted.len().saturating_sub(kept);
         accepted.retain_mut(|(claim, unheard)| {
             let awaited = std::mem::take(unheard);
             *unheard = self.hear(claim, awaited.iter().copied());
@@ -297,9 +312,12 @@ impl Vetting {
             }
             let payee = &self.findings.borrow().payee;
             if payee.refutes(claim) {
-                self.misled_at.get_or_init(|| claim.block().first_slot);
+                match self.unheard {
+                    Unheard::Reviewed => self.validators.reviews.refute(claim),
+                    _ => _ = self.misled_at.get_or_init(|| claim.block().first_slot),
+                }
             }
-            let has = |stance| self.signers.iter().any(|it| payee.stance(it.id, claim) == stance);
+            let has = |stance| has_stance(payee, claim, stance);
             let is_old = surplus > 0;
             surplus = surplus.saturating_sub(1);
             has(Stance::Dissents) || (has(Stance::Silent) && !is_old)
@@ -318,52 +336,8 @@ impl Vetting {
         })
     }
 
-    /// Has the batch at the disputed `slot` of `claim` judged.
-    fn judge_batch(&self, source: NodeId, claim: &Claim, slot: Slot) {
-        let claim = claim.clone();
-        self.fetch(vec![slot], move |payee, it| {
-            payee.judge(source, &claim, slot, it.batch.as_ref())
-        });
-    }
-
-    /// Has the batches of a block judged on which signers contradict each other, if there is one.
     fn judge_block(&self) {
-        let slots = self.findings.borrow().payee.contested_slots();
-        self.fetch(slots, |payee, JudgedBatch { order, batch, .. }| {
-            payee.judge_contested(order.slot, order.kind(), batch.as_ref());
-        });
-    }
-
-    /// Gives `judge` the batch at each of `slots`, unless others are on their way. That goes on
-    /// though the read is paused or dropped.
-    fn fetch(
-        &self,
-        slots: Vec<Slot>,
-        judge: impl Fn(&mut Payee, JudgedBatch) + Send + Sync + 'static,
-    ) {
-        if slots.is_empty()
-            || self.findings.update(|it| std::mem::replace(&mut it.is_fetching, true))
-        {
-            return;
-        }
-        let (chains, findings) = (Chains::new(self.validators.clone()), self.findings.clone());
-        tokio::spawn(async move {
-            let (chains, findings, judge) = (&chains, &findings, &judge);
-            let fetch = |slot| async move {
-                let fetched = chains.fetch_batch(slot).await.map_err(|error| {
-                    format!("slot {slot} is disputed, and its batch cannot be fetched ({error})")
-                })?;
-                findings.update(|it| judge(&mut it.payee, fetched));
-                Ok(())
-            };
-            let fetches =
-                stream::iter(slots).map(Ok).try_for_each_concurrent(FETCHED_AT_ONCE, fetch);
-            let failure = fetches.await.err();
-            if failure.is_some() {
-                sleep(TICK).await;
-            }
-            findings.update(|it| (it.is_fetching, it.fetch_failure) = (false, failure));
-        });
+        judge_block(&self.validators, &self.findings);
     }
 
     fn give_up(&self) -> Error {
@@ -445,5 +419,10 @@ impl Vetting {
 impl Drop for Vetting {
     fn drop(&mut self) {
         drop(self.review());
+        if self.unheard == Unheard::Reviewed {
+            let Validators { reviews, epochs, .. } = &self.validators;
+            let claims = self.accepted.get_mut().drain(..).map(|(claim, _)| claim).collect();
+            reviews.take_over(&epochs.members(), (self.epoch, &self.signers), claims);
+        }
     }
 }

@@ -1,16 +1,16 @@
 //! The view keys with which a client opens sealed payments (rule Y5).
 //!
-//! Their files are read again whenever a key is lacking, and for the first payment after a handover
-//! that does not open, so a rotation needs no restart. A payment that opens never depends on them,
-//! since a file may be half copied at any moment.
+//! Before it gives up on a payment, a client looks whether their files have changed. So neither a
+//! rotation nor a further party's keys need a restart. A payment that opens never depends on the
+//! files, since one may be half copied at any moment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tidelog_core::{
-    Account, Cluster, Meaning, Opened, PayerView, Position, Receipt, Sealed, Slot, Unreadable,
-    ViewKey, ViewKeyFile, ViewKeyring,
+    Account, Cluster, Digest, Meaning, Opened, PayerView, Position, Receipt, Sealed, Slot,
+    Unreadable, ViewKey, ViewKeyFile, ViewKeyring,
 };
 
 use crate::{Error, Options};
@@ -44,8 +44,11 @@ pub struct ViewKeys {
 
 #[derive(Clone, Copy, Default)]
 struct Loaded {
-    /// The newest epoch when the files were last read.
+    /// The newest epoch when the files were last read, and a digest of what they held just before.
     epoch: u64,
+    files: [u8; 32],
+    /// How often that digest has changed.
+    revision: u64,
     /// Whether any key was of a party that the charter then listed.
     has_a_party: bool,
 }
@@ -80,8 +83,32 @@ impl ViewKeys {
         self.broken.lock().count
     }
 
+    /// Whether it takes every sealed payment for foreign, without having been told that it has no keys.
+    pub fn is_shut_out(&self) -> bool {
+        !self.options.sealed && !self.has_a_party()
+    }
+
+    /// It changes whenever the keys may have.
+    pub(crate) fn revision(&self) -> u64 {
+        self.loaded.lock().revision
+    }
+
+    /// Reloads, if the files or the epoch have changed.
+    pub(crate) fn refresh(&self, cluster: &Cluster) -> Result<(), Error> {
+        let Loaded { epoch, files, .. } = *self.loaded.lock();
+        let is_stale = epoch < cluster.epoch() || files != self.digest_of_files();
+        if is_stale { self.reload(cluster) } else { Ok(()) }
+    }
+
+    /// Parsing the keys would take a multiplication on the curve for each.
+    fn digest_of_files(&self) -> [u8; 32] {
+        let digest = |path| std::fs::read(path).map_or(Digest::ZERO, |it| Digest::of(&it)).0;
+        Digest::of(&Vec::from_iter(self.options.view_key_files.iter().flat_map(digest))).0
+    }
+
     /// Reads the files again, which blocks for a moment.
     pub fn reload(&self, cluster: &Cluster) -> Result<(), Error> {
+        let files = self.digest_of_files();
         let mut keys = self.options.view_keys.clone();
         for path in self.options.view_key_files.iter().filter(|it| it.try_exists().unwrap_or(true))
         {
@@ -103,14 +130,15 @@ impl ViewKeys {
         let has_a_party = keys.iter().any(|it| lists.newest().get(&it.party).is_some());
         self.keyring.add(keys);
         let mut loaded = self.loaded.lock();
-        loaded.epoch = cluster.epoch();
+        loaded.revision += u64::from(loaded.files != files);
+        (loaded.epoch, loaded.files) = (cluster.epoch(), files);
         loaded.has_a_party |= has_a_party;
         Ok(())
     }
 
     /// What opens the payments of `cluster`. It keeps a little for each slot, so use one for a page.
     pub fn opener<'a>(&'a self, cluster: &'a Cluster) -> Opener<'a> {
-        Opener { keys: self, cluster, payer: None, has_reloaded: false, loaded: Loaded::default() }
+        Opener { keys: self, cluster, payer: None, has_refreshed: false, loaded: Loaded::default() }
     }
 
     /// Gives a verified `receipt` its disclosure, if it is sealed and these keys open it.
@@ -140,7 +168,7 @@ pub struct Opener<'a> {
     cluster: &'a Cluster,
     /// That of the last slot.
     payer: Option<(Slot, PayerView<'a>)>,
-    has_reloaded: bool,
+    has_refreshed: bool,
     /// As it was before that slot was opened. Another thread may have read the first key since.
     loaded: Loaded,
 }
@@ -161,18 +189,16 @@ impl Opener<'_> {
             let parties = cluster.party_lists().at(slot);
             self.payer = Some((slot, keys.keyring.of_payer(parties, name, account)));
         }
-        let is_stale = self.loaded.epoch < cluster.epoch() || !self.loaded.has_a_party;
         loop {
             let (_, payer) = self.payer.as_mut().expect("it has just been set");
             return match payer.open(sealed) {
                 Ok(opened) => Ok(Ok(opened)),
-                Err(_) if is_stale && self.reload()? => continue,
+                Err(_) if self.refresh()? => continue,
                 Err(Unreadable::Foreign) => Ok(Err(Reason::Foreign)),
                 Err(Unreadable::Broken { .. }) => {
                     keys.report_broken(position, account, name);
                     Ok(Err(Reason::Broken))
                 }
-                Err(Unreadable::LacksKey { .. }) if self.reload()? => continue,
                 Err(Unreadable::LacksKey { party, public }) => {
                     Err(Error::LacksViewKey { party, public, slot })
                 }
@@ -203,18 +229,21 @@ impl Opener<'_> {
         account: Account,
         sealed: &Sealed,
     ) -> Result<Result<Opened, Reason>, Error> {
+        if self.keys.keyring.is_empty() {
+            self.refresh()?;
+        }
         match self.keys.keyring.is_empty() {
             true => Ok(Err(Reason::Foreign)),
             false => self.open(position, account, sealed),
         }
     }
 
-    /// Reads the files, unless it has done so before, and returns whether it has now.
-    fn reload(&mut self) -> Result<bool, Error> {
-        if std::mem::replace(&mut self.has_reloaded, true) {
+    /// Looks at the files, unless it has done so before, and returns whether it has now.
+    fn refresh(&mut self) -> Result<bool, Error> {
+        if std::mem::replace(&mut self.has_refreshed, true) {
             return Ok(false);
         }
-        self.keys.reload(self.cluster)?;
+        self.keys.refresh(self.cluster)?;
         self.loaded = *self.keys.loaded.lock();
         Ok(true)
     }

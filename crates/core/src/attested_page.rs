@@ -226,6 +226,17 @@ impl Claim {
         self.attested.contains_key(&signer.id)
     }
 
+    /// Whether it has an attestation of `signer`.
+    pub fn has_heard(&self, signer: NodeId) -> bool {
+        self.attested.contains_key(&signer)
+    }
+
+    /// Gives the signers that it has heard their `present` numbers, and forgets those that have none.
+    pub fn renumber(&mut self, present: impl Fn(NodeId) -> Option<NodeId>) {
+        let renumber = |(signer, root): (&NodeId, &Digest)| Some((present(*signer)?, *root));
+        self.attested = self.attested.iter().filter_map(renumber).collect();
+    }
+
     /// Takes out the slots, which are true once the claim is [accepted](crate::Ruling::Accept).
     pub fn take_slots(&mut self) -> Vec<ClaimedSlot> {
         std::mem::take(&mut self.slots)

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidelog_chain::Tip;
-use tidelog_client::{Chains, Client, Entries, Landmark};
+use tidelog_client::{Chains, Client, Landmark, Provenance};
 use tidelog_core::{Account, CountedBatch, Slot};
 use tidelog_store::Disk;
 use tokio::sync::SetOnce;
@@ -52,7 +52,7 @@ impl ReadWatch {
     /// to remember only which of its requests is `checked`.
     pub async fn admit(
         &self,
-        page: &Entries,
+        page: Provenance,
         follows: bool,
         checked: &mut Option<u64>,
     ) -> Result<(), Refusal> {
@@ -87,7 +87,11 @@ impl ReadWatch {
 
     /// As [`Self::check`], but gives that slot up if the mirror that has served `page` begins behind it, and no
     /// validator can be asked. The only other way out would be a restart, which gives it up as well.
-    async fn check_for(&self, page: &Entries, follows: bool) -> Result<(), tidelog_client::Error> {
+    async fn check_for(
+        &self,
+        page: Provenance,
+        follows: bool,
+    ) -> Result<(), tidelog_client::Error> {
         use tidelog_client::Error::{Denied, Forked, Unserved};
         loop {
             let Some(last @ Landmark { slot, .. }) = *self.furthest.lock() else { return Ok(()) };

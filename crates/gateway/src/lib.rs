@@ -30,7 +30,8 @@ mod port;
 mod proofs;
 mod queue;
 mod readers;
-mod reads;
+#[doc(hidden)]
+pub mod reads;
 mod receipts;
 mod refusal;
 pub mod request;

@@ -3,16 +3,20 @@
 //! When a read ends its cursor is kept, so that an application that asks for the next page does not cause
 //! slots to be downloaded again: those that were read ahead, and before the start of signing those in which the
 //! reader has looked back for earlier copies.
+//!
+//! What a cursor has read ahead is reviewed whenever a page is cut from it, and is read again if the
+//! client has learnt anything since that could change it.
 
 use std::collections::VecDeque;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_client::{CROWDED_ENTRIES, Client, Entry, EntryReader, Origin, Reached, Read, Select};
-use tidelog_core::{Envelope, Position, Sealed, Slot, Timestamp};
+use tidelog_client::{
+    CROWDED_ENTRIES, Client, Delivery, Entry, EntryReader, Origin, Reached, Read, Select,
+};
+use tidelog_core::{Cluster, Envelope, Position, Sealed, Slot};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Refusal;
@@ -43,6 +47,8 @@ const _: () = assert!(
 );
 /// For how long a validator's word on its prefix is passed on with entries that were read ahead.
 const PREFIX_AGE: Duration = Duration::from_secs(1);
+/// After this, a read that has found little so far is answered with that, unless it has yet to become current.
+const SEARCH_TIME: Duration = Duration::from_secs(10);
 /// A read from here has one empty page, which names the validator's prefix.
 const BEYOND_THE_LOG: Position = Position { slot: Slot(1 << 53), index: 0 };
 
@@ -77,6 +83,8 @@ pub struct Wanted {
     pub select: Select,
     /// Only what this payer has signed.
     pub payer: Option<String>,
+    /// That of the application's last page.
+    pub discarded: Option<Slot>,
 }
 
 /// Consecutive entries.
@@ -88,6 +96,8 @@ pub struct Page {
     pub next: Position,
     pub retrieved: Slot,
     pub current: bool,
+    /// The slot of the newest refutation, of which the application is known to hold nothing.
+    pub discarded: Option<Slot>,
 }
 
 /// What a reader has returned, up to the slot `next`, and no page has had.
@@ -101,6 +111,13 @@ struct Ahead {
     is_period_over: bool,
 }
 
+impl Ahead {
+    fn nothing(from: Slot) -> Self {
+        let (entries, current, is_period_over) = Default::default();
+        Self { entries, next: from, retrieved: from, current, is_period_over }
+    }
+}
+
 #[derive(Clone)]
 pub struct Reads {
     pub client: Client,
@@ -110,16 +127,14 @@ pub struct Reads {
 }
 
 pub struct Cursor {
+    client: Client,
+    /// What its reader is after, but for the slot.
+    select: Select,
     reader: EntryReader,
-    follows: bool,
+    delivery: Delivery,
     forks: ReadWatch,
-    /// Whether a page of the reader is lost, because `forks` did not get to admit it.
-    has_gap: bool,
     checked_request: Option<u64>,
-    topic: Option<Bytes>,
     payer: Option<String>,
-    unsigned: bool,
-    period: [Option<Timestamp>; 2],
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,
@@ -140,14 +155,30 @@ impl Reads {
         Ok(reader.next().await.unwrap_or(Err(tidelog_client::Error::Stopped))?.retrieved)
     }
 
-    /// The slot that `start` stands for. The latest is proven, since a node that named one too high
-    /// could hide payments.
-    pub async fn slot_of(&self, start: Start) -> Result<Slot, Refusal> {
-        match start {
-            Start::At(slot) => Ok(slot),
-            Start::Oldest => Ok(Slot(0)),
-            Start::Latest => Ok(self.client.fresh_head().await?),
+    /// Fails if nothing can be what is `wanted`, and otherwise has that begin at `start`. The latest
+    /// slot is proven, since a node that named one too high could hide payments.
+    pub async fn locate(&self, mut wanted: Wanted, start: Start) -> Result<Wanted, Refusal> {
+        let checked = wanted.select.topic.as_deref().map_or(Ok(()), Envelope::check_topic);
+        checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        wanted.select.from = match start {
+            Start::At(slot) => slot,
+            Start::Oldest => Slot(0),
+            Start::Latest => {
+                wanted.discarded = self.client.last_refuted();
+                self.client.fresh_head().await?
+            }
+        };
+        // A mistyped name would otherwise seem to have paid nothing.
+        if let Some(name) = &wanted.payer {
+            let lists_it = |cluster: &Cluster| cluster.payers().iter().any(|it| it.name == *name);
+            if !lists_it(&self.client.cluster())
+                && !lists_it(&*self.client.look_for(lists_it).await?)
+            {
+                let problem = "`payer` must name a payer that a charter has listed";
+                return Err(Refusal::Invalid(problem.into()));
+            }
         }
+        Ok(wanted)
     }
 
     /// Asks for the validator's prefix, if a kept cursor would fill this page and name an old one. An
@@ -162,9 +193,13 @@ impl Reads {
         };
         if let Some(until) = select.until
             && self.kept.lock().iter().any(|(it, _)| is_meant(it))
-            && !matches!(self.client.find_time(until).await, Ok(Reached::NotYet { .. }))
         {
-            return self.kept.lock().retain(|(it, _)| !is_meant(it));
+            let Ok(Reached::NotYet { end, .. }) = self.client.find_end(until).await else {
+                return self.kept.lock().retain(|(it, _)| !is_meant(it));
+            };
+            for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
+                cursor.ahead.retrieved = cursor.ahead.retrieved.max(end);
+            }
         }
         let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
         if select.current || !self.kept.lock().iter().any(is_old) {
@@ -181,26 +216,22 @@ impl Reads {
 
     /// A cursor for a page of `limit` entries: one that was kept, if one fits, or else a [new](Self::open) one.
     pub fn resume(&self, wanted: Wanted, limit: u64) -> Result<Cursor, Refusal> {
-        let Select { follow, current, .. } = wanted.select;
+        let current = wanted.select.current;
         // Entries that were read ahead could fill a page before anything shows it to be current.
         let fits = |(cursor, _): &(Cursor, usize)| {
             cursor.is_at(&wanted) && !(current && cursor.overflows(limit))
         };
-        let mut kept = self.kept.lock();
-        let Some((mut cursor, _)) = kept.iter().position(fits).and_then(|at| kept.remove(at))
-        else {
-            return self.open(&self.client, wanted, 0);
+        let found = {
+            let mut kept = self.kept.lock();
+            kept.iter().position(fits).and_then(|at| kept.remove(at))
         };
-        cursor.reader.resume(follow, current);
-        cursor.follows = follow;
+        let Some((mut cursor, _)) = found else { return self.open(&self.client, wanted, 0) };
+        cursor.delivery.restart(wanted.select.from, wanted.discarded);
         (cursor.ahead.current, cursor.has_ended) = (false, false);
-        Ok(cursor)
+        cursor.review().map(|_| cursor)
     }
 
     pub fn keep(&self, mut cursor: Cursor) {
-        if cursor.has_gap {
-            return;
-        }
         cursor.stop_reading();
         let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
         kept.truncate(KEPT - 1);
@@ -214,66 +245,86 @@ impl Reads {
 
     /// A cursor that reads through `client`, from `index` in the first slot that is `wanted`.
     pub fn open(&self, client: &Client, wanted: Wanted, index: u32) -> Result<Cursor, Refusal> {
-        let Wanted { select, payer } = wanted;
-        // A mistyped name would otherwise seem to have paid nothing.
-        if payer
-            .as_ref()
-            .is_some_and(|name| client.cluster().payers().iter().all(|it| it.name != *name))
-        {
-            return Err(Refusal::Invalid(
-                "`payer` must name a payer that a charter has listed".into(),
-            ));
-        }
-        let Select { from, since, until, ref topic, unsigned, .. } = select;
-        let checked = topic.as_deref().map_or(Ok(()), Envelope::check_topic);
-        checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        let ahead = Ahead {
-            entries: Vec::new(),
-            next: from,
-            retrieved: from,
-            current: false,
-            is_period_over: false,
-        };
-        let from = Position { slot: from, index };
-        let (topic, told_at) = (topic.clone(), Instant::now());
+        let Wanted { select, payer, discarded } = wanted;
+        let (mut delivery, from) =
+            (client.delivery(&select), Position { slot: select.from, index });
+        delivery.restart(slot_after(from), discarded);
+        delivery.check()?;
         Ok(Cursor {
-            follows: select.follow,
+            client: client.clone(),
+            reader: client.read_ahead(select.clone()),
+            select,
+            delivery,
             forks: self.forks.clone(),
-            has_gap: false,
             checked_request: None,
-            topic,
             payer,
-            unsigned,
-            period: [since, until],
             from,
-            ahead,
-            told_at,
+            ahead: Ahead::nothing(from.slot),
+            told_at: Instant::now(),
             has_ended: false,
-            reader: client.entries(select),
         })
     }
 }
 
+/// The slot after all that has anything before `position`.
+fn slot_after(position: Position) -> Slot {
+    position.slot.plus((position.index > 0).into())
+}
+
 impl Cursor {
-    fn is_at(&self, Wanted { select, payer }: &Wanted) -> bool {
+    fn is_at(&self, Wanted { select, payer, .. }: &Wanted) -> bool {
+        let own = &self.select;
         self.payer == *payer
-            && (self.from.slot, &self.topic, self.unsigned, self.period)
-                == (select.from, &select.topic, select.unsigned, [select.since, select.until])
+            && (self.from.slot, &own.topic, own.unsigned, own.since, own.until)
+                == (select.from, &select.topic, select.unsigned, select.since, select.until)
     }
 
-    /// Reads on, and returns false at the end. If this fails or is cancelled, the cursor can still give a page of
-    /// what it had, and must then be dropped or [kept](Reads::keep).
+    fn read_on(&mut self, follow: bool, current: bool) {
+        (self.select.follow, self.select.current) = (follow, current);
+        self.reader.resume(follow, current);
+    }
+
+    /// Fails if the application may hold something that has been refuted.
+    pub fn check_delivered(&mut self) -> Result<(), Refusal> {
+        Ok(self.delivery.check()?)
+    }
+
+    /// The same. If what it has read ahead is in doubt, it drops that to read it again, and returns true.
+    pub fn review(&mut self) -> Result<bool, Refusal> {
+        let has_unreadable = self.ahead.entries.iter().any(|it| it.reason().is_some());
+        let is_stale = self.delivery.review(has_unreadable)?;
+        if is_stale {
+            let from = self.from.slot;
+            self.reader = self.client.read_ahead(Select { from, ..self.select.clone() });
+            (self.ahead, self.has_ended) = (Ahead::nothing(from), false);
+        }
+        Ok(is_stale)
+    }
+
+    /// Reads on. It returns false at the end, and when a [review](Self::review) is due. Cancelling
+    /// this loses nothing, and after a failure the cursor can be [kept](Reads::keep).
     pub async fn advance(&mut self) -> Result<bool, Refusal> {
+        let refutation = self.delivery.refutation();
+        let outcome = tokio::select! {
+            biased;
+            () = refutation => Ok(false),
+            outcome = self.read_page() => outcome,
+        };
+        // Liars that are found out also leave too few signers, and the retry of that would hide this.
+        self.check_delivered().and(outcome)
+    }
+
+    async fn read_page(&mut self) -> Result<bool, Refusal> {
         let ahead = &mut self.ahead;
-        let Some(more) = self.reader.next().await.transpose()? else {
+        let Some(page) = self.reader.peek().await.transpose()? else {
             // Whatever the validator claims to have, this is all that it gives.
             ahead.retrieved = ahead.retrieved.min(ahead.next);
             self.has_ended = true;
             return Ok(false);
         };
-        self.has_gap = true;
-        self.forks.admit(&more, self.follows, &mut self.checked_request).await?;
-        (self.has_gap, ahead.is_period_over) = (false, self.reader.is_period_over());
+        self.forks.admit(page.provenance(), self.select.follow, &mut self.checked_request).await?;
+        let more = page.take();
+        ahead.is_period_over = self.reader.is_period_over();
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
         let is_wanted = |it: &Entry| {
             it.position >= self.from
@@ -284,15 +335,41 @@ impl Cursor {
         Ok(true)
     }
 
+    /// Reads enough for a page of `limit` entries, waits up to `wait_until` for the first, and then
+    /// closes its stream.
+    pub async fn fill(
+        &mut self,
+        limit: u64,
+        current: bool,
+        wait_until: Instant,
+    ) -> Result<(), Refusal> {
+        self.read_on(false, current);
+        let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
+        while !self.overflows(limit) {
+            let may_end = if current { self.is_current() } else { self.has_advanced() };
+            let more = if has_read && may_end {
+                timeout_at(end, self.advance()).await.unwrap_or(Ok(false))?
+            } else {
+                self.advance().await?
+            };
+            has_read = true;
+            if !more {
+                break;
+            }
+        }
+        self.wait_for_entries(wait_until).await?;
+        self.stop_reading();
+        Ok(())
+    }
+
     /// Follows the log until it has an entry, its period is over, or it is `deadline`. A page that
     /// was current stays so.
-    pub async fn wait_for_entries(&mut self, deadline: Instant) -> Result<(), Refusal> {
+    async fn wait_for_entries(&mut self, deadline: Instant) -> Result<(), Refusal> {
         if !self.ahead.entries.is_empty() || Instant::now() >= deadline {
             return Ok(());
         }
         let proven = self.ahead.current.then_some(self.ahead.retrieved);
-        self.reader.resume(true, false);
-        self.follows = true;
+        self.read_on(true, false);
         while self.ahead.entries.is_empty()
             && timeout_at(deadline, self.advance()).await.unwrap_or(Ok(false))?
         {}
@@ -303,7 +380,7 @@ impl Cursor {
     }
 
     /// Closes its stream, which would hold up the others of its connection. It keeps what it has read.
-    pub fn stop_reading(&mut self) {
+    fn stop_reading(&mut self) {
         self.reader.resume(false, false);
     }
 
@@ -319,7 +396,7 @@ impl Cursor {
     }
 
     /// Whether it has read more than a page of `limit` entries can take, or too much to read on.
-    pub fn overflows(&self, limit: u64) -> bool {
+    fn overflows(&self, limit: u64) -> bool {
         self.is_crowded() || self.page_length(limit) < self.ahead.entries.len()
     }
 
@@ -339,31 +416,40 @@ impl Cursor {
     }
 
     /// Whether it has read all that was saved before the request, with proof.
-    pub fn is_current(&self) -> bool {
+    fn is_current(&self) -> bool {
         self.ahead.current && self.ahead.next >= self.ahead.retrieved
     }
 
-    /// The next page of about `limit` entries, in whole batches, from what has been read.
-    pub fn page(&mut self, limit: u64) -> Page {
-        self.take(self.page_length(limit))
+    /// The next page of about `limit` entries, in whole batches, from what has been read. It is
+    /// `None` if that has not passed its [review](Self::review).
+    pub fn page(&mut self, limit: u64) -> Result<Option<Page>, Refusal> {
+        Ok((!self.review()?).then(|| self.take(self.page_length(limit))))
     }
 
     /// The same in at most `bytes` of protobuf, which must hold the largest entry. A batch that does not fit
     /// by itself is split if the application `takes_parts`, and else is a larger page.
-    pub fn page_within(&mut self, limit: u64, bytes: usize, takes_parts: bool) -> Page {
+    pub fn page_within(
+        &mut self,
+        limit: u64,
+        bytes: usize,
+        takes_parts: bool,
+    ) -> Result<Option<Page>, Refusal> {
+        if self.review()? {
+            return Ok(None);
+        }
         let (entries, mut total) = (&self.ahead.entries[..self.page_length(limit)], 0);
         let first_beyond = entries.iter().position(|entry| {
             total += framed_bytes(entry);
             total > bytes
         });
-        self.take(first_beyond.map_or(entries.len(), |beyond| {
+        Ok(Some(self.take(first_beyond.map_or(entries.len(), |beyond| {
             let slot = entries[beyond].position.slot;
             match entries.partition_point(|it| it.position.slot < slot) {
                 0 if takes_parts => beyond,
                 0 => entries.partition_point(|it| it.position.slot == slot),
                 in_whole_batches => in_whole_batches,
             }
-        }))
+        }))))
     }
 
     fn take(&mut self, length: usize) -> Page {
@@ -383,8 +469,16 @@ impl Cursor {
         let inside = following.filter(splits);
         let between = Position { slot: following.map_or(next, |it| it.slot), index: 0 };
         self.from = self.from.max(inside.unwrap_or(between));
+        self.delivery.advance(slot_after(self.from));
         let unreadable = entries.extract_if(.., |it| it.reason().is_some()).collect();
-        Page { entries, unreadable, next: self.from, retrieved, current }
+        Page {
+            entries,
+            unreadable,
+            next: self.from,
+            retrieved,
+            current,
+            discarded: self.delivery.discarded(),
+        }
     }
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.

@@ -135,6 +135,10 @@ impl Client {
         Ok(self.0.get()?.client.alerts().reading_whole)
     }
 
+    fn is_shut_out(&self) -> PyResult<bool> {
+        Ok(self.0.get()?.client.view_keys().is_shut_out())
+    }
+
     fn head(&self, py: Python<'_>) -> PyResult<Results> {
         let patience = self.0.get()?.clone();
         Results::of(py, |outlet| async move {

@@ -26,6 +26,7 @@ pub fn exception(error: Error) -> PyErr {
             Failure::new_err(("Refused", 400, format!("{why}; {}", why.remedy())))
         }
         (_, Error::FalseAnswer { .. }) => Failure::new_err(("Unproven", text)),
+        (_, Error::Misled(slot)) => Failure::new_err(("Misled", slot.0, text)),
         (_, Error::UnknownPayer(_)) => Failure::new_err(("UnknownPayer", text)),
         (_, Error::LacksViewKey { .. } | Error::NoViewKeys(_)) => {
             Failure::new_err(("LacksViewKey", format!("{text}; name the files as `view_keys`")))

@@ -29,6 +29,12 @@ pub async fn entries(patience: Patience, select: Select, outlet: Outlet) -> PyRe
     let has_topic = select.topic.is_some();
     let mut reader = patience.client.separate().entries(select);
     loop {
+        let peek = async { Some(reader.peek().await.transpose().map(|it| it.is_some())) };
+        if !patience.follow(peek, has_topic).await? {
+            return Ok(());
+        }
+        // The page stays with the reader until then, which reads it again if it has become doubtful.
+        outlet.wait_until_asked().await;
         let next = async { Some(reader.next().await.transpose()) };
         let Some(page) = patience.follow(next, has_topic).await? else { return Ok(()) };
         give_in_parts(page.into_all().into_iter().map(row), &outlet).await;

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use pyo3::exceptions::PyRuntimeError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
-use tokio::sync::{Mutex, mpsc};
+use tokio::sync::{Mutex, mpsc, watch};
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
 
@@ -23,7 +23,18 @@ type Item = Box<dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send>;
 
 /// A task's end of its [`Results`].
 #[derive(Clone)]
-pub struct Outlet(mpsc::Sender<Item>);
+pub struct Outlet {
+    items: mpsc::Sender<Item>,
+    counts: watch::Sender<Counts>,
+}
+
+/// How many results have been sent, received, and asked for.
+#[derive(Default)]
+struct Counts {
+    sent: u64,
+    received: u64,
+    asked: u64,
+}
 
 impl Outlet {
     /// Waits until the result before this one has been taken.
@@ -31,9 +42,15 @@ impl Outlet {
         self.send(Box::new(|py| pyo3::IntoPyObjectExt::into_py_any(result, py))).await;
     }
 
+    /// Waits until Python has taken all results so far, and wants another.
+    pub async fn wait_until_asked(&self) {
+        drop(self.counts.subscribe().wait_for(|it| it.asked > it.sent).await);
+    }
+
     async fn send(&self, item: Item) {
+        self.counts.send_modify(|it| it.sent += 1);
         // If nobody listens, the task is being aborted.
-        let _ = self.0.send(item).await;
+        let _ = self.items.send(item).await;
     }
 }
 
@@ -43,6 +60,7 @@ pub struct Results(ProcessLocal<Task>);
 
 struct Task {
     items: Mutex<mpsc::Receiver<Item>>,
+    counts: watch::Sender<Counts>,
     handle: AbortHandle,
 }
 
@@ -59,7 +77,8 @@ impl Results {
         F: Future<Output = PyResult<()>> + Send + 'static,
     {
         let (sender, items) = mpsc::channel(1);
-        let outlet = Outlet(sender);
+        let counts = watch::Sender::default();
+        let outlet = Outlet { items: sender, counts: counts.clone() };
         let work = AssertUnwindSafe(work(outlet.clone())).catch_unwind();
         let task = runtime(py)?.spawn(async move {
             let bug = "a bug in Tidelog has ended this call; report the panic that is on stderr";
@@ -67,7 +86,11 @@ impl Results {
                 outlet.send(Box::new(|_| Err(error))).await;
             }
         });
-        Ok(Self(ProcessLocal::new(Task { items: items.into(), handle: task.abort_handle() })))
+        Ok(Self(ProcessLocal::new(Task {
+            items: items.into(),
+            counts,
+            handle: task.abort_handle(),
+        })))
     }
 }
 
@@ -80,7 +103,11 @@ impl Results {
     fn __next__(&self, py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
         loop {
             let (task, runtime) = (self.0.get()?, runtime(py)?);
-            let next = async { task.items.lock().await.recv().await };
+            let next = async {
+                let mut items = task.items.lock().await;
+                task.counts.send_modify(|it| it.asked = it.received + 1);
+                items.recv().await.inspect(|_| task.counts.send_modify(|it| it.received += 1))
+            };
             match py.detach(|| runtime.block_on(async { timeout(SIGNALS_EVERY, next).await })) {
                 Ok(item) => return item.map(|it| it(py)).transpose(),
                 Err(_) => py.check_signals()?,

@@ -14,6 +14,9 @@ use crate::gateway::harness::{cluster_file, run_hooked};
 use crate::harness::{Cluster, until};
 use crate::signing::block_on;
 
+/// The end of a period that is open by a reader's clock too, which is the machine's.
+pub const FAR_END: &str = "2999-01-01";
+
 /// A time of one day, given as `09:00`.
 pub fn at(time: &str) -> String {
     format!("2027-01-08T{time}:00.000Z")
@@ -66,7 +69,17 @@ impl Clocked {
 
     /// Sets all clocks, and waits until the log has that time. The barriers of those questions wake the validators.
     pub fn reach(&self, cluster: &Cluster, time: &str) {
-        let time = timestamp_at(time);
+        self.reach_time(cluster, timestamp_at(time));
+    }
+
+    /// Ends the periods that last until [`FAR_END`].
+    pub fn pass_far_end(&self, cluster: &Cluster) {
+        let end: Timestamp = FAR_END.parse().unwrap();
+        self.reach_time(cluster, end);
+        self.reach_time(cluster, end.plus(Duration::from_secs(60)));
+    }
+
+    fn reach_time(&self, cluster: &Cluster, time: Timestamp) {
         self.set(time);
         let find = || async {
             tidelog_client::Client::of(cluster_file(cluster), Default::default())?

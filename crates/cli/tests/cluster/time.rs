@@ -9,7 +9,7 @@ use tidelog_client::{Client, Reached};
 use tidelog_core::{Charter, Minute, Protocol, Terms, Timestamp};
 use tidelog_gateway::api::ReadRequest;
 
-use crate::clocks::{Clocked, at, timestamp_at};
+use crate::clocks::{Clocked, FAR_END, at, timestamp_at};
 use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{insist, send, start_with};
 use crate::harness::Cluster;
@@ -79,7 +79,7 @@ fn commands_and_a_gateway_read_exactly_the_entries_of_a_period() {
     assert_eq!(bob(&["--since", since, "--until", until]), within);
     assert_eq!(bob(&["--since", since, "--until", until, "--follow"]), within);
     assert_eq!(read(&["--since", "2027-01-08", "--until", since]), ["0900 09:00", "c0900 09:00"]);
-    assert_eq!(bob(&["--since", &at("12:01"), "--until", tomorrow, "--current"]), ["1700 17:00"]);
+    assert_eq!(bob(&["--since", &at("12:01"), "--until", FAR_END, "--current"]), ["1700 17:00"]);
     assert_eq!([read(&["--since", tomorrow]), read(&["--until", "2027-01-08"])], [[""; 0]; 2]);
     assert!(
         cluster
@@ -135,11 +135,11 @@ fn a_gateway_names_the_end_of_a_period_that_was_open_when_it_was_last_asked() {
     let (_gateway, app) = start_with(&cluster, 0, &[]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let end = |from: u64| {
-        let path = format!("/v1/log?from={from}&until={}&current=true", at("09:01"));
+        let path = format!("/v1/log?from={from}&until={FAR_END}&current=true");
         runtime.block_on(insist(app.get(&path))).1["retrieved"].as_u64().unwrap()
     };
     end(1 << 50);
-    ["09:01", "09:02"].into_iter().for_each(|time| clocks.reach(&cluster, time));
+    clocks.pass_far_end(&cluster);
     assert_eq!(end(1 << 50), end(0));
 }
 

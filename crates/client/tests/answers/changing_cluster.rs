@@ -40,6 +40,7 @@ pub struct Conduct {
     pub claim: Option<(u64, Vec<Arc<Handover>>)>,
     pub never_sends_proofs: bool,
     pub never_saves: bool,
+    pub hides_a_payment: bool,
     pub has_left: bool,
     pub is_off: bool,
     pub calls: Vec<&'static str>,
@@ -247,7 +248,11 @@ impl Tidelog for Port {
             ..LOG.chain()
         };
         let pages = if request.attested || request.attestations {
-            let report = Report { committee: self.cluster.committee(epoch), chain, ..truth(&LOG) };
+            let mut report =
+                Report { committee: self.cluster.committee(epoch), chain, ..truth(&LOG) };
+            if self.cluster.nodes[self.id].lock().hides_a_payment {
+                report = report.lying(PAID, None);
+            }
             reporting(&report)(self.id as u8, request)
         } else {
             let mut page = LOG.page(&request);

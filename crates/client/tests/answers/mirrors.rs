@@ -1,7 +1,10 @@
 //! Three scripted mirrors of which two must agree, and a validator that serves no topic.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -94,6 +97,68 @@ pub fn reporting(report: &Report) -> Conduct {
         let rest = stream::pending().take(usize::from(request.follow && !is_full));
         stream::iter([Ok(page)]).chain(rest).boxed()
     })
+}
+
+/// The same, with a page for each slot.
+pub fn paged(report: &Report) -> Conduct {
+    let (whole, report) = (reporting(report), report.clone());
+    Box::new(move |id, request| {
+        let end = report.leaves.len();
+        if !request.attested || request.from as usize >= end {
+            return whole(id, request);
+        }
+        let page = |slot| {
+            let attested = Some(report.page(TOPIC, slot..slot + 1).into());
+            Ok(api::Page { attested, retrieved: end as u64, ..api::Page::default() })
+        };
+        let pages = Vec::from_iter((request.from as usize..end).map(page));
+        stream::iter(pages).chain(stream::pending().take(request.follow.into())).boxed()
+    })
+}
+
+/// Acme pays under the keys 1 to 3, each in the slot of that number. In slot 2 it signs as if it
+/// paid under another key, and the report says so too.
+pub fn false_slot_2() -> (Arc<SignedLog>, Report) {
+    let paid = |key| batch(key, TOPIC, "1");
+    let log = log_of(
+        [("1", "1"), ("2", "false"), ("3", "3")].map(|(key, shown)| (paid(key), paid(shown))),
+    );
+    let lying = truth(&log).lying(2, Some(paid("false")));
+    (log, lying)
+}
+
+/// A client of that log whose first `agree` mirrors lie. The others attest once the gate is set to true.
+pub fn misled_client(agree: usize) -> (Client, watch::Sender<bool>) {
+    let (log, lying) = false_slot_2();
+    let (gate, late) = gated(reporting(&truth(&log)));
+    let late = two_faced(late_after(&gate, reporting(&truth(&log))), late);
+    let second = if agree == 2 { reporting(&lying) } else { dead() };
+    let signers = Signers::new([4, 5, 6].map(attester).into(), agree).ok();
+    let options = Options { signers, ..Options::default() };
+    (client(&log, [reporting(&lying), second, late], options).0, gate)
+}
+
+/// It is down until `gate` is set to true.
+fn late_after(gate: &watch::Sender<bool>, conduct: Conduct) -> Conduct {
+    let is_open = gate.subscribe();
+    Box::new(
+        move |id, request| {
+            if *is_open.borrow() { conduct(id, request) } else { dead()(id, request) }
+        },
+    )
+}
+
+/// The outcome of `call`, unless it takes more than so many `polls`. It is then dropped.
+pub async fn after_polls<T>(mut polls: usize, call: impl Future<Output = T>) -> Option<T> {
+    let mut call = pin!(call);
+    poll_fn(|context| match call.as_mut().poll(context) {
+        Poll::Pending if polls == 0 => Poll::Ready(None),
+        poll => {
+            polls = polls.saturating_sub(1);
+            poll.map(Some)
+        }
+    })
+    .await
 }
 
 pub fn dead() -> Conduct {

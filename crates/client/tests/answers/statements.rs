@@ -71,6 +71,24 @@ async fn a_statement_reads_whole_slots_in_place_of_a_signer_that_is_down_or_sile
 }
 
 #[tokio::test]
+async fn a_statement_that_is_dropped_after_any_number_of_polls_loses_nothing() {
+    // It waits for the signers after each page, and for the batch whose root is falsely signed.
+    let log = three_payments(Some(2));
+    let (client, _) = payee(&log, [(); 3].map(|()| paged(&truth(&log))));
+    for polls in 0.. {
+        let mut writer = client.statement(TOPIC.into(), time_of(1)..time_of(3)).await.unwrap();
+        let write = async { while writer.next().await.unwrap().is_some() {} };
+        let is_finished = after_polls(polls, write).await.is_some();
+        writer.pause();
+        while writer.next().await.unwrap().is_some() {}
+        assert_eq!(writer.payments(), 2);
+        if is_finished {
+            break;
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_signer_that_attests_falsely_costs_a_statement_one_block() {
     let log = three_payments(None);
     let honest = || reporting(&truth(&log));

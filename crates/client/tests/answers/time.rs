@@ -125,3 +125,34 @@ async fn a_source_cannot_date_the_slot_before_empty_blocks_back() {
     dated_back.parent_acks.clear();
     assert_false(log.find(15, dated_back).await, "chain");
 }
+
+#[tokio::test]
+async fn a_source_that_lags_ends_no_period_that_the_log_has_yet_to_reach() {
+    let (log, committee) = (Log::new(), Log::new().committee);
+    let barrier = move |challenge: bytes::Bytes| {
+        let (head, batch) = (&log.blocks[4], Batch::default());
+        let commitment = Encoding::of(log.committee.thresholds(), batch.bytes()).commitment();
+        let header = Header::after(&head.tips[0], &batch, commitment, merkle::leaf(&challenge));
+        let (counting, tips) = (Counting::of(&*log.committee), head.tips.clone());
+        let full = head.child(
+            &counting,
+            Digest::ZERO,
+            Some(at(50)),
+            vec![header],
+            tips,
+            Default::default(),
+        );
+        let order = full.prove(Slot(9), log.acks(&full.block)).unwrap();
+        BarrierProof { order: Some((&order).into()), count: 1, ..BarrierProof::default() }
+    };
+    let addresses = vec![Script::NotYet(Box::new(barrier)).serve(); 4];
+    let options = Options { timeout: std::time::Duration::from_secs(2), ..Options::default() };
+    let client = Client::new(committee, addresses, options).unwrap();
+    let read = |until| client.entries(Select { until: Some(until), ..Select::default() });
+
+    let outcome = read(at(60)).next().await.unwrap();
+    assert!(matches!(outcome, Err(Error::TimeLags(time)) if time == at(50)), "{outcome:?}");
+    let mut open = read("9999-01-01".parse().unwrap());
+    assert_eq!(open.next().await.unwrap().unwrap().retrieved, Slot(10));
+    assert!(open.next().await.unwrap().is_err());
+}

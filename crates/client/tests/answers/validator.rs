@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::tidelog_server::{Tidelog, TidelogServer};
@@ -40,6 +41,8 @@ pub enum Script {
     Time(Box<tidelog_api::FoundTime>),
     /// The same, after it has refused so many times with this code.
     LateTime(tonic::Code, AtomicI32, Box<tidelog_api::FoundTime>),
+    /// Answers `FindTime` with a barrier for each challenge, and reads as if its log were empty.
+    NotYet(Box<dyn Fn(Bytes) -> BarrierProof + Send + Sync>),
     /// Answers `GetTopicProofs` in this way, or never.
     Shard(Box<dyn Fn(Vec<u64>) -> Option<tidelog_api::TopicProofs> + Send + Sync>),
     /// Gives this for any position.
@@ -108,6 +111,7 @@ impl Tidelog for Script {
                 fetched.fetch_add(page.slots.len(), Relaxed);
                 stream::iter([Ok(page)]).boxed()
             }
+            Self::NotYet(_) => stream::iter([Ok(Page::default())]).boxed(),
             Self::Headless(script, _) => return script.read(request).await,
             _ => return Err(unscripted()),
         };
@@ -183,6 +187,10 @@ impl Tidelog for Script {
         match self {
             Self::Whole(log, _) => {
                 Ok(Response::new(log.time_proof(request.get_ref().time.try_into().unwrap()).into()))
+            }
+            Self::NotYet(barrier) => {
+                let barrier = Some(barrier(request.into_inner().challenge));
+                Ok(Response::new(tidelog_api::FoundTime { barrier, ..Default::default() }))
             }
             Self::LateTime(code, refusals, _) if refusals.fetch_sub(1, Relaxed) > 0 => {
                 Err(tonic::Status::new(*code, "not now"))

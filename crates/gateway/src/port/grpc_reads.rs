@@ -62,9 +62,9 @@ pub async fn read(
         _ => return Err(Refusal::Invalid("give either `from` or a known `start`".into()).into()),
     };
     let _place = permit.role().begin_read()?;
-    let from = shared.reads.slot_of(start).await?;
-    let select = Select { from, since, until, topic, follow, current, unsigned, verify: true };
-    let wanted = Wanted { select, payer: (!payer.is_empty()).then_some(payer) };
+    let select = Select { since, until, topic, follow, current, unsigned, ..Select::default() };
+    let wanted = Wanted { select, payer: (!payer.is_empty()).then_some(payer), discarded: None };
+    let wanted = shared.reads.locate(wanted, start).await?;
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
@@ -73,7 +73,7 @@ pub async fn read(
         remaining,
         takes_parts: parts,
         follows: follow,
-        has_begun: false,
+        has_prefix: false,
         end: None,
         unsent: VecDeque::new(),
         shared,
@@ -90,12 +90,15 @@ pub async fn read(
     })))
 }
 
+type Pages = mpsc::Sender<Result<(Bytes, Charge), Refusal>>;
+
 struct Read {
     cursor: Cursor,
     remaining: u64,
     takes_parts: bool,
     follows: bool,
-    has_begun: bool,
+    /// Whether a source has named its prefix to the cursor, since that has last begun to read.
+    has_prefix: bool,
     /// Where it would have ended when it was first paused. A slow read could otherwise chase the log for ever.
     end: Option<Slot>,
     /// Encoded pages. The application may be slow to take them, and as entries they could take ten times as much.
@@ -106,21 +109,31 @@ struct Read {
 }
 
 impl Read {
-    async fn run(mut self, pages: mpsc::Sender<Result<(Bytes, Charge), Refusal>>) {
+    async fn run(mut self, pages: Pages) {
+        if let Err(refusal) = self.send_all(&pages).await {
+            drop(pages.send(Err(refusal)).await);
+        }
+    }
+
+    async fn send_all(&mut self, pages: &Pages) -> Result<(), Refusal> {
         let answers = self.permit.answers().clone();
         while self.wants_more() && !self.end.is_some_and(|end| self.cursor.has_reached(end)) {
             drop(self.wait_for_application(pages.reserve()).await);
             drop(self.wait_for_application(answers.charge(0)).await);
-            match self.cursor.advance().await {
-                Ok(true) => self.encode_all(),
-                Ok(false) => return,
-                Err(refusal) => return drop(pages.send(Err(refusal)).await),
+            if self.cursor.advance().await? {
+                self.encode_all()?;
+            } else if self.cursor.review()? {
+                self.has_prefix = false;
+            } else {
+                return Ok(());
             }
-            self.has_begun = true;
             while let Some(page) = self.unsent.pop_front() {
-                drop(self.wait_for_application(pages.send(Ok(page))).await);
+                drop(self.wait_for_application(pages.reserve()).await);
+                self.cursor.check_delivered()?;
+                drop(pages.send(Ok(page)).await);
             }
         }
+        self.cursor.check_delivered()
     }
 
     async fn wait_for_application<T>(&mut self, wait: impl Future<Output = T>) -> T {
@@ -129,7 +142,7 @@ impl Read {
             return outcome;
         }
         let prefix = self.cursor.pause();
-        self.end = self.end.or((self.has_begun && !self.follows).then_some(prefix));
+        self.end = self.end.or((self.has_prefix && !self.follows).then_some(prefix));
         wait.await
     }
 
@@ -137,21 +150,24 @@ impl Read {
         self.remaining > 0 || self.cursor.is_inside_batch()
     }
 
-    /// Makes pages of what the cursor has read, and at least one.
-    fn encode_all(&mut self) {
+    /// Makes pages of what the cursor has read: at least one, unless that has to be read again.
+    fn encode_all(&mut self) -> Result<(), Refusal> {
         loop {
-            let page = encode(&self.page());
+            let page =
+                self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts)?;
+            self.has_prefix = page.is_some();
+            let Some(page) = page else { return Ok(()) };
+            let page = encode(&self.convert(page));
             let charge = self.permit.answers().overdraw(page.len());
             self.unsent.push_back((page, charge));
             if !(self.cursor.has_advanced() && self.wants_more()) {
-                return;
+                return Ok(());
             }
         }
     }
 
-    fn page(&mut self) -> api::Page {
-        let Page { entries, unreadable, next, retrieved, current } =
-            self.cursor.page_within(self.remaining.max(1), PAGE_BYTES, self.takes_parts);
+    fn convert(&mut self, page: Page) -> api::Page {
+        let Page { entries, unreadable, next, retrieved, current, .. } = page;
         self.remaining = self.remaining.saturating_sub((entries.len() + unreadable.len()) as u64);
         self.shared.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = reads::with_times(&entries).map(|(entry, time)| {

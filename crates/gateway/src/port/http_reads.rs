@@ -10,7 +10,7 @@ use base64::engine::general_purpose::STANDARD;
 use serde::Serialize;
 use tidelog_client::Select;
 use tidelog_core::{Disclosure, Position, Slot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use super::listener::{Permit, require};
 use super::parameters::Parameters;
@@ -20,8 +20,6 @@ use crate::Refusal;
 use crate::reads::{self, Page, Start, Wanted};
 use crate::rights::Right;
 
-/// After this, a read that has found little so far is answered with that, unless it has yet to become current.
-const SEARCH_TIME: Duration = Duration::from_secs(10);
 /// The most that a read may ask to wait for an entry.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const DEFAULT_LIMIT: u64 = 1000;
@@ -65,6 +63,10 @@ pub struct Entries {
     next: Slot,
     retrieved: Slot,
     current: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    discarded: Option<Slot>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    no_view_keys: bool,
 }
 
 pub async fn read(
@@ -75,7 +77,18 @@ pub async fn read(
     require(&permit, Right::Read)?;
     let query = Parameters::new(
         query,
-        &["from", "limit", "topic", "current", "since", "until", "unsigned", "payer", "wait"],
+        &[
+            "from",
+            "limit",
+            "topic",
+            "current",
+            "since",
+            "until",
+            "unsigned",
+            "payer",
+            "wait",
+            "discarded",
+        ],
     )?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
     // Gains a read that cannot be stale. Off because it takes about as long as saving, and a slow validator
@@ -96,31 +109,23 @@ pub async fn read(
         unsigned: query.one("unsigned")?.unwrap_or(false),
         ..Select::default()
     };
-    let mut wanted = Wanted { select, payer: query.one("payer")? };
+    let wanted =
+        Wanted { select, payer: query.one("payer")?, discarded: query.one("discarded")?.map(Slot) };
     wait_for_room(&permit).await?;
     let _place = permit.role().begin_read()?;
-    wanted.select.from = shared.reads.slot_of(start).await?;
+    let wanted = shared.reads.locate(wanted, start).await?;
     shared.reads.update_prefix(&wanted, limit).await;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
     let cursor = shared.reads.resume(wanted, limit)?;
     let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
-    let (mut has_read, end) = (false, Instant::now() + SEARCH_TIME);
-    while !cursor.overflows(limit) {
-        let may_end = if must_be_current { cursor.is_current() } else { cursor.has_advanced() };
-        let more = if has_read && may_end {
-            timeout_at(end, cursor.advance()).await.unwrap_or(Ok(false))?
-        } else {
-            cursor.advance().await?
-        };
-        has_read = true;
-        if !more {
-            break;
+    let Page { entries, unreadable, next, retrieved, current, discarded } = loop {
+        cursor.fill(limit, must_be_current, wait_until).await?;
+        if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
+        if let Some(page) = cursor.page(limit)? {
+            break page;
         }
-    }
-    cursor.wait_for_entries(wait_until).await?;
-    cursor.stop_reading();
-    if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
-    let Page { entries, unreadable, next, retrieved, current } = cursor.page(limit);
+    };
+    let no_view_keys = !unreadable.is_empty() && shared.reads.client.view_keys().is_shut_out();
     shared.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = reads::with_times(&entries).map(|(entry, time)| {
         let (payer, key) = reads::payer_and_key(entry).unzip();
@@ -153,5 +158,7 @@ pub async fn read(
         next: next.slot,
         retrieved,
         current,
+        discarded,
+        no_view_keys,
     }))
 }

@@ -5,7 +5,7 @@ use std::fs;
 use rustix::process::Signal;
 use tidelog_client::{Client, Error, Options, Reached};
 
-use crate::clocks::{Clocked, at};
+use crate::clocks::{Clocked, FAR_END, at};
 use crate::earlier_log::EarlierLog;
 use crate::gateway::harness::{cluster_file, direct, insist, start_with};
 use crate::harness::{Cluster, until};
@@ -68,13 +68,13 @@ fn a_page_that_a_gateway_read_ahead_names_the_end_of_a_period_that_is_now_over()
     (0..4).for_each(|node| drop(cluster.log(node)));
     let (_gateway, app) = start_with(&cluster, 0, &[]);
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let path = format!("/v1/log?until={}&limit=1", at("09:01"));
+    let path = format!("/v1/log?until={FAR_END}&limit=1");
     let first = runtime.block_on(insist(app.get(&path))).1;
 
     acme.extend(&[payment("four", "bob", "10")]);
-    ["09:01", "09:02"].into_iter().for_each(|time| clocks.reach(&cluster, time));
+    clocks.pass_far_end(&cluster);
     let second = runtime.block_on(insist(app.get(&format!("{path}&from={}", first["next"])))).1;
-    let end = runtime.block_on(direct(&cluster, 0).find_time(at("09:01").parse().unwrap()));
+    let end = runtime.block_on(direct(&cluster, 0).find_time(FAR_END.parse().unwrap()));
     let Ok(Reached::At(end)) = end else { panic!("{end:?}") };
     assert_eq!(
         (&second["entries"][0]["key"], &second["retrieved"]),

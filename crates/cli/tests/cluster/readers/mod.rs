@@ -6,3 +6,4 @@ mod lagging;
 mod named_nodes;
 mod retired_keys;
 mod slow_reads;
+mod stale;

@@ -1,0 +1,126 @@
+//! Wherever a read is dropped or fails, its pages add up to the log.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::{StreamExt, future};
+use tidelog_client::{Options, Select};
+use tidelog_core::Slot;
+use tidelog_gateway::reads::{Cursor, Reads, Wanted};
+use tokio::time::Instant;
+use tonic::{Code, Status};
+
+use crate::mirrors::*;
+use crate::signed_log::{SignedLog, TOPIC};
+
+const PAID: [&str; 4] = ["1", "2", "3", "4"];
+const END: Slot = Slot(5);
+
+fn log() -> Arc<SignedLog> {
+    log_of(PAID.map(|it| (batch(it, TOPIC, it), batch(it, TOPIC, it))))
+}
+
+fn resume(reads: &Reads, from: Slot) -> Cursor {
+    let select = Select { from, topic: Some(TOPIC.into()), ..Select::default() };
+    reads.resume(Wanted { select, payer: None, discarded: None }, 1).unwrap()
+}
+
+/// Gives the application one page, and returns where it stands.
+fn deliver(cursor: &mut Cursor, got: &mut Vec<String>) -> Slot {
+    let page = cursor.page(1).unwrap().unwrap();
+    got.extend(page.entries.iter().map(|it| String::from_utf8(it.data().into()).unwrap()));
+    page.next.slot
+}
+
+#[tokio::test]
+async fn a_read_that_is_dropped_after_any_number_of_polls_loses_nothing() {
+    let log = log();
+    let (client, _) = client(&log, [(); 3].map(|()| paged(&truth(&log))), Options::default());
+    for afterwards in ["go on", "pause", "poll long", "ask again"] {
+        for polls in 0.. {
+            // After a first request, the next one's page waits for the check for a fork.
+            let (reads, mut got) = (Reads::new(client.clone()), Vec::new());
+            let mut cursor = resume(&reads, Slot(0));
+            while !cursor.has_advanced() {
+                cursor.advance().await.unwrap();
+            }
+            cursor.pause();
+            let read = async { while cursor.advance().await.unwrap() {} };
+            let is_finished = after_polls(polls, read).await.is_some();
+            let mut next = deliver(&mut cursor, &mut got);
+            while next < END {
+                match afterwards {
+                    "pause" => _ = cursor.pause(),
+                    "ask again" => {
+                        reads.keep(cursor);
+                        cursor = resume(&reads, next);
+                    }
+                    _ => {}
+                }
+                match afterwards {
+                    "go on" | "pause" => {
+                        while !cursor.has_advanced() && cursor.advance().await.unwrap() {}
+                    }
+                    _ => cursor
+                        .fill(1, false, Instant::now() + Duration::from_secs(60))
+                        .await
+                        .unwrap(),
+                }
+                next = deliver(&mut cursor, &mut got);
+            }
+            assert_eq!(got, PAID, "{afterwards}");
+            if is_finished {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_read_whose_sources_all_fail_in_any_way_at_any_slot_loses_nothing() {
+    let log = log();
+    // With `Ok` the stream ends early, and with `Unknown` its page is false.
+    let codes = [
+        Code::Unavailable,
+        Code::Unauthenticated,
+        Code::NotFound,
+        Code::FailedPrecondition,
+        Code::Ok,
+        Code::Unknown,
+    ];
+    for (code, sound_pages) in codes.into_iter().flat_map(|it| (0..=5).map(move |at| (it, at))) {
+        let left = Arc::new(AtomicI32::new(sound_pages));
+        let failing = || -> Conduct {
+            let (honest, left) = (paged(&truth(&log)), left.clone());
+            Box::new(move |id, request| {
+                let left = left.clone();
+                let pages = honest(id, request).map(move |page| match code {
+                    _ if left.fetch_sub(1, Relaxed) > 0 => Some(page),
+                    Code::Ok => None,
+                    Code::Unknown => Some(page.map(|mut it| {
+                        it.attested.iter_mut().for_each(|it| it.acks.clear());
+                        it
+                    })),
+                    code => Some(Err(Status::new(code, "injected"))),
+                });
+                pages.take_while(|it| future::ready(it.is_some())).map(Option::unwrap).boxed()
+            })
+        };
+        let mirrors = [(); 3].map(|()| two_faced(failing(), reporting(&truth(&log))));
+        let reads = Reads::new(client(&log, mirrors, Options::default()).0);
+        let (mut next, mut got) = (Slot(0), Vec::new());
+        while next < END {
+            let mut cursor = resume(&reads, next);
+            let before = next;
+            if cursor.fill(1, false, Instant::now()).await.is_ok() {
+                next = deliver(&mut cursor, &mut got);
+            }
+            if next == before {
+                left.store(i32::MAX, Relaxed);
+            }
+            reads.keep(cursor);
+        }
+        assert_eq!(got, PAID, "{code} after {sound_pages} pages");
+    }
+}
