@@ -8,6 +8,7 @@ from itertools import islice
 from pathlib import Path
 
 import pytest
+from ports import OK, http_port
 
 from tidelog import (
     Cancellation,
@@ -163,10 +164,20 @@ def test_a_key_that_was_once_sent_in_latin_1_is_not_paid_again(local):
         gateway.pay("Ã©", b"10")
 
 
-def test_a_read_ends_though_its_first_page_overstates_the_log(monkeypatch):
-    gateway, pages = Gateway(), [(["first"], 5, 10**9), (["second"], 8, 8)]
-    monkeypatch.setattr(gateway, "_page", lambda *args, **named: pages.pop(0))
-    assert [*gateway.read()] == ["first", "second"]
+def serving(pages):
+    """A port that answers each request with the next of these slots, `next` and `retrieved`."""
+
+    def answer(_):
+        slots, end, retrieved = pages.pop(0)
+        entries = [{"slot": it, "index": 0, "data": ""} for it in slots]
+        return OK, json.dumps({"entries": entries, "next": end, "retrieved": retrieved}).encode()
+
+    return http_port(answer)
+
+
+def test_a_read_ends_though_its_first_page_overstates_the_log():
+    with serving([([1], 5, 10**9), ([6], 8, 8)]) as address:
+        assert [it.slot for it in Gateway(address).read()] == [1, 6]
 
 
 @pytest.mark.parametrize("data", [iter([b"do not ", b"pay"]), BytesIO(b"pay"), "pay", None, 3])
@@ -175,12 +186,12 @@ def test_data_that_a_retry_could_not_send_again_is_refused_before_anything_is_se
         Gateway("http://127.0.0.1:1", timeout=0.5).pay("key", data)
 
 
-def test_a_current_read_ends_if_its_period_does_while_it_begins(monkeypatch):
-    gateway, beyond = Gateway("http://127.0.0.1:1"), 1 << 53
+def test_a_current_read_ends_if_its_period_does_while_it_begins():
+    beyond = 1 << 53
     # The log is proven to have 9 slots, and the period then turns out to have ended at slot 7.
     pages = [([], beyond, 9), ([], 7, 7), ([], beyond, 7)]
-    monkeypatch.setattr(gateway, "_page", lambda *_, **__: pages.pop(0))
-    assert not [*gateway.read(until="2027-01-09", current=True)] and not pages
+    with serving(pages) as address:
+        assert not [*Gateway(address).read(until="2027-01-09", current=True)] and not pages
 
 
 def test_entries_have_a_time_by_which_they_can_be_read(local):

@@ -3,13 +3,17 @@
 import json
 import pickle
 from datetime import datetime, timedelta
+from itertools import accumulate
 from pathlib import Path
 from typing import Any
 
 import pytest
+from ports import OK, http_port
 
-from tidelog import Cluster, Counted, Unproven, verify_payment, verify_statement
+from tidelog import Cluster, Counted, Gateway, Unproven, verify_payment, verify_statement
 from tidelog.order import block_hash
+from tidelog.port import MOST_ANSWER_BYTES
+from tidelog.statements import is_whole
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/vectors/statements.json").read_text())
 CASES = {case["name"]: case for case in VECTORS["cases"]}
@@ -108,3 +112,21 @@ def test_the_unused_fields_of_a_slot_without_topics_must_have_their_form(
     path.write_text("\n".join(json.dumps(it) for it in lines))
     with pytest.raises(Unproven, match="list is missing|out of range"):
         verify_statement(cluster, path)
+
+
+@pytest.mark.parametrize("name", [name for name, it in CASES.items() if it["keys"] is not None])
+def test_a_gateways_statement_is_asked_for_again_wherever_it_breaks_off(name: str) -> None:
+    lines = [f"{VECTORS['lines'][it]}\n".encode() for it in CASES[name]["lines"]]
+    whole = b"".join(lines)
+    ends = [*accumulate(map(len, lines))]
+    assert not any(is_whole(bytearray(whole[: end - cut])) for end in ends[:-1] for cut in (0, 9))
+    answers = [whole[:-9], whole]
+    with http_port(lambda _: [OK, answers.pop(0)]) as address:
+        assert Gateway(address, timeout=30).statement("bob", NINE, NINE) == whole.decode()
+
+
+def test_a_gateways_statement_may_be_longer_than_any_page() -> None:
+    first, *rest = (f"{VECTORS['lines'][it]}\n".encode() for it in CASES["one mirror"]["lines"])
+    padding = [b" " * (1 << 20) + b"\n"] * (MOST_ANSWER_BYTES >> 20)
+    with http_port(lambda _: [OK, first, *padding, *rest]) as address:
+        assert len(Gateway(address).statement("bob", NINE, NINE)) > MOST_ANSWER_BYTES

@@ -4,7 +4,16 @@ from .client import Client
 from .cluster import Cluster
 from .entries import Counted
 from .envelopes import Cancellation, SignedPayment, Unreadable
-from .errors import Expired, LacksViewKey, LaterEpoch, Refused, RetiredKeys, UnknownPayer, Unproven
+from .errors import (
+    Expired,
+    LacksViewKey,
+    LaterEpoch,
+    Misled,
+    Refused,
+    RetiredKeys,
+    UnknownPayer,
+    Unproven,
+)
 from .gateway import Gateway, Paid, Status
 from .proofs import Entry, Saved, verify, verify_cancellation, verify_payment
 from .sealing import ViewKeys
@@ -21,6 +30,7 @@ __all__ = [
     "Gateway",
     "LacksViewKey",
     "LaterEpoch",
+    "Misled",
     "Paid",
     "UnsignedPayment",
     "Refused",

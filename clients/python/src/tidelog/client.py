@@ -11,7 +11,7 @@ from threading import Thread
 from warnings import warn
 
 from .cluster import Cluster
-from .entries import Counted, warn_if_broken
+from .entries import Counted, warn_if_broken, warn_of_no_keys
 from .envelopes import MAX_TOPIC_BYTES, SignedPayment, Unreadable
 from .errors import Refused, RetiredKeys
 from .native import open_client, running
@@ -41,9 +41,10 @@ class Client:
     It follows changes of the members and their keys by itself. `node` is a seat, whoever holds it, but
     `tls` goes by node id. Given a folder for `proofs`, it keeps the handover proofs across restarts.
 
-    It opens sealed payments with the files `view_keys`, and by default with `view.keys` beside the cluster
-    file. A read raises `LacksViewKey` if one of its own party's keys is missing. A read by topic does so
-    too if it has no key at all, unless the client is `sealed`.
+    It opens sealed payments with the files `view_keys`, and by default with the one that
+    `TIDELOG_VIEW_KEYS` names, or else with `view.keys` beside the cluster file. A read raises
+    `LacksViewKey` if one of its own party's keys is missing. With no key at all, a read by topic does so
+    too and any other warns, unless the client is `sealed`.
 
     A submission that is turned away after an attempt that may have arrived raises `TimeoutError` at
     once, since its outcome is unknown.
@@ -97,6 +98,8 @@ class Client:
         if isinstance(view_keys, str):
             raise TypeError(f"view keys are a list of files: write view_keys=[{view_keys!r}]")
         key_files = [cluster.folder / "view.keys"] if cluster.folder else []
+        if view_keys is None and (named := os.environ.get("TIDELOG_VIEW_KEYS")):
+            view_keys = [named]
         if view_keys is not None:
             key_files = [Path(it).absolute() for it in view_keys]
             # The native client passes over a file that does not exist.
@@ -265,6 +268,8 @@ class Client:
         slots. Given a folder of its own for `memos`, it keeps that progress across restarts.
 
         A sealed payment that the view keys do not open is not yielded, and goes to `on_unreadable`.
+
+        A read by topic raises `Misled` if its signers turn out to have lied about what it has yielded.
         """
         wanted = topic.encode() if isinstance(topic, str) else topic
         if wanted and len(wanted) > MAX_TOPIC_BYTES:
@@ -292,7 +297,7 @@ class Client:
         on_unreadable: Callable[[Unreadable], object],
     ) -> Iterator[Counted]:
         with running(self._native.entries(first, topic, unsigned, memos, period)) as pages:
-            was_whole = False
+            was_whole = has_passed_over = False
             for page in pages:
                 why = self._native.reading_whole() if topic is not None else None
                 if why and not was_whole:
@@ -303,6 +308,9 @@ class Client:
                     if signed:
                         payer, account, key, topics, deadline, disclosure, reason = signed
                         if reason:
+                            if not has_passed_over and self._native.is_shut_out():
+                                warn_of_no_keys(on_unreadable, "name your party's as `view_keys`")
+                            has_passed_over = True
                             fields = payer, account, tuple(topics), reason, data
                             on_unreadable(Unreadable(slot, index, time, *fields))
                             continue

@@ -1,6 +1,6 @@
 """What a reader yields: each payment once, with its payer (rule X14)."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from datetime import datetime
 from typing import NamedTuple, Self
 from warnings import warn
@@ -100,3 +100,10 @@ def warn_if_broken(payment: Unreadable) -> None:
     """What a reader does by default with a payment that it cannot open."""
     if payment.reason == "broken":
         warn(f"{payment.payer} has signed a broken payment, which pays nothing", stacklevel=2)
+
+
+def warn_of_no_keys(on_unreadable: Callable[[Unreadable], object], remedy: str) -> None:
+    """For a reader without any view key, whose caller would not hear of what it passes over."""
+    if on_unreadable is warn_if_broken:
+        problem = "no view key was found, so this read passes over every sealed payment"
+        warn(f"{problem}; {remedy}", stacklevel=3)

@@ -23,6 +23,21 @@ class RetiredKeys(Unproven):
     """A proof is of an epoch of which so many keys are retired that they could have forged it."""
 
 
+class Misled(Exception):
+    """What reads by topic have given from `slot` on is false, and must be discarded.
+
+    It rested on signers that have lied together with a payer. A read that begins at `slot` is sound.
+    """
+
+    def __init__(self, slot: int, detail: str):
+        detail = harmless(detail)
+        super().__init__(slot, detail)
+        self.slot, self.detail = slot, detail
+
+    def __str__(self) -> str:
+        return self.detail
+
+
 class UnknownPayer(Exception):
     """A payment is proven to come from an account that is newer than the cluster file."""
 

@@ -1,7 +1,6 @@
 """Talking to the firm's own `tidelog gateway`, which is trusted, and verifies for its applications."""
 
 import json
-import time
 from base64 import b64decode
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -12,11 +11,13 @@ from urllib.parse import quote, urlencode
 
 from .cluster import Cluster
 from .entries import Counted, warn_if_broken
-from .envelopes import Envelope, SignedPayment, Unreadable
+from .envelopes import Envelope, Unreadable
 from .errors import Refused
-from .port import PAUSE_SECONDS, Port
+from .pager import BEYOND_THE_LOG, Pager, Start
+from .port import Port
 from .sealing import unseal
-from .times import Time, in_rfc_3339
+from .statements import is_whole
+from .times import Time, in_rfc_3339, times_of
 from .unsigned import UnsignedPayment
 from .untrusted import Json
 
@@ -24,14 +25,8 @@ CHANGED_BY_HTTP = (
     "an idempotency key must have no ASCII control character, and no space at either end; "
     "HTTP trims such spaces, so the trimmed key may have been paid"
 )
-# A slot that no log reaches.
-BEYOND_THE_LOG = 2**53 - 1
-# How long a follower's request waits for the next entry.
-WAIT_SECONDS = 5
 # The largest receipt or statement that a gateway verifies.
 MOST_PROOF_BYTES = 16_000_000
-
-Start = int | Literal["oldest", "latest"]
 
 
 def _in_header(key: str) -> bytes:
@@ -51,12 +46,8 @@ def _one_topic(topic: object) -> str | bytes:
     return topic
 
 
-def _times(answer: Json) -> dict[str, datetime | None]:
-    """The `time` and the `not_after` of an answer."""
-    return {
-        name: datetime.fromisoformat(answer[name]) if name in answer else None
-        for name in ["time", "not_after"]
-    }
+def _any_topic(topic: object) -> str | bytes | None:
+    return None if topic is None else _one_topic(topic)
 
 
 @dataclass(frozen=True)
@@ -94,17 +85,7 @@ class Status:
 
 def _status(answer: Any) -> Status:
     slot, index, receipt, reason = map(answer.get, ["slot", "index", "receipt", "reason"])
-    return Status(answer["state"], slot, index, receipt, reason, **_times(answer))
-
-
-def _readable(
-    page: list[Counted | Unreadable], on_unreadable: Callable[[Unreadable], object]
-) -> Iterator[Counted]:
-    for it in page:
-        if isinstance(it, Unreadable):
-            on_unreadable(it)
-        else:
-            yield it
+    return Status(answer["state"], slot, index, receipt, reason, **times_of(answer))
 
 
 def _path_of(key: str) -> str:
@@ -173,7 +154,7 @@ class Gateway:
                 answer["index"],
                 answer["receipt"],
                 readers=readers,
-                **_times(answer),
+                **times_of(answer),
             )
 
         headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
@@ -211,7 +192,7 @@ class Gateway:
         """The text of a statement: all payments of `topic` with `since <= time < until`, and their proofs."""
         period = {"since": in_rfc_3339(since), "until": in_rfc_3339(until)}
         path = f"/v1/statements?{urlencode({'topic': _one_topic(topic), **period})}"
-        return self._port.ask(path, str, parse=bytearray.decode)
+        return self._port.ask(path, str, parse=bytearray.decode, is_whole=is_whole)
 
     # `sealed` is off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
     def verify(self, proof: Json | str, *, sealed: bool = False) -> list[Json]:
@@ -249,45 +230,23 @@ class Gateway:
     ) -> Iterator[Counted]:
         """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
 
-        The slot "latest" is after all that was saved before the read began, and "oldest" is the first.
+        The slot "oldest" is the first. "latest" is after all that was saved before this call, which then
+        asks the gateway before it returns.
         With `payer` it yields only what that payer has signed.
 
         A `current` read covers all that was saved before it began. An `unsigned` one also yields plain
         transactions, and the payments from before 0.3.0. Any other is refused if it begins there.
 
-        With `since` and `until` it yields only those with `since <= time < until`, and all of them if the log
-        has reached `until`. That is refused if the log has no time there.
+        With `since` and `until` it yields only those with `since <= time < until`, and all of them if
+        `until` has passed. That is refused if the log has no time there.
 
         A sealed payment that the gateway cannot open is not yielded, and goes to `on_unreadable`.
+
+        A read by topic raises `Misled` if its signers turn out to have lied about what it has yielded.
         """
         terms = {"payer": payer, "since": in_rfc_3339(since), "until": in_rfc_3339(until)}
-        end = BEYOND_THE_LOG
-        if isinstance(slot, str):
-            entries, slot, _ = self._page(slot, topic, unsigned, current=False, **terms)
-            yield from _readable(entries, on_unreadable)
-        if current:
-            # This page only proves the end, so no request lasts as long as the whole read.
-            _, _, end = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **terms)
-        reached, stuck_since = slot, time.monotonic()
-        while slot < end:
-            entries, slot, retrieved = self._page(slot, topic, unsigned, current=False, **terms)
-            yield from _readable(entries, on_unreadable)
-            if not current:
-                # Until a page reaches the end, `retrieved` is the word of a validator that may lie.
-                end = min(end, retrieved)
-            elif until is not None and retrieved <= slot < end:
-                # The period may have ended just before the log's end was proven.
-                _, _, proven = self._page(BEYOND_THE_LOG, topic, unsigned, current=True, **terms)
-                end = min(end, proven)
-            if slot > reached:
-                reached, stuck_since = slot, time.monotonic()
-            elif slot < end and time.monotonic() - stuck_since > self._timeout:
-                raise TimeoutError(
-                    f"the log has {end} slots, and for {self._timeout} s the gateway has got no "
-                    f"further than slot {slot}; its mirrors or validators lag"
-                )
-            if not entries and slot < end:
-                time.sleep(PAUSE_SECONDS)
+        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, on_unreadable)
+        return pager.read(current, self._timeout)
 
     def follow(
         self,
@@ -301,11 +260,8 @@ class Gateway:
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         terms = {"payer": payer, "since": in_rfc_3339(since)}
-        while True:
-            entries, slot, _ = self._page(slot, topic, unsigned, current=False, **terms)
-            yield from _readable(entries, on_unreadable)
-            # The first request does not wait, since its retry would look for the latest slot anew.
-            terms["wait"] = f"{min(WAIT_SECONDS, self._timeout / 2) * 1000:.0f}ms"
+        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, on_unreadable)
+        return pager.follow(self._timeout)
 
     def _refuse_if_paid_in_latin_1(self, key: str, data: bytes) -> None:
         """Earlier versions sent a key in Latin-1, and so paid "Ã©" under the key "é"."""
@@ -334,37 +290,3 @@ class Gateway:
         account = proof["order"]["header"]["part"]["payer"]["account"]
         disclosure = bytes.fromhex(receipt.get("disclosure", ""))
         return unseal(bytes.fromhex(cluster), account, sealed, disclosure)
-
-    def _page(
-        self, slot: Start, topic: str | None, unsigned: bool, current: bool, **terms: str | None
-    ) -> tuple[list[Counted | Unreadable], int, int]:
-        flags = {name: "true" for name, on in [("unsigned", unsigned), ("current", current)] if on}
-        wanted = None if topic is None else _one_topic(topic)
-        query = {"from": slot, "topic": wanted, **terms, **flags}
-
-        def entry(it: Json) -> Counted:
-            data, payment = b64decode(it["data"]), None
-            agreed, not_after = _times(it).values()
-            if "payer" in it:
-                fields = it["payer"], it["key"].encode(), tuple(map(str.encode, it["topics"])), data
-                disclosure = bytes.fromhex(it.get("disclosure", "")) or None
-                payment = SignedPayment(
-                    *fields, account=it["account"], not_after=not_after, disclosure=disclosure
-                )
-            return Counted(it["slot"], it["index"], data, payment, agreed)
-
-        def unreadable(it: Json) -> Unreadable:
-            fields = it["payer"], it["account"], tuple(map(str.encode, it["topics"])), it["reason"]
-            return Unreadable(it["slot"], it["index"], _times(it)["time"], *fields)
-
-        def page(answer: Any) -> tuple[list[Counted | Unreadable], int, int]:
-            found: list[Counted | Unreadable] = [*map(entry, answer["entries"])]
-            found += map(unreadable, answer.get("unreadable", []))
-            return (
-                sorted(found, key=lambda it: (it.slot, it.index)),
-                answer["next"],
-                answer["retrieved"],
-            )
-
-        path = f"/v1/log?{urlencode({k: v for k, v in query.items() if v is not None})}"
-        return self._port.ask(path, page)

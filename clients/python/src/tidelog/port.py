@@ -19,7 +19,7 @@ from urllib3 import BaseHTTPResponse, PoolManager, ProxyManager, Timeout, make_h
 from urllib3.exceptions import ConnectTimeoutError, HTTPError
 from urllib3.util import parse_url
 
-from .errors import Expired, Refused, harmless
+from .errors import Expired, Misled, Refused, harmless
 from .untrusted import require, untrusted
 
 PAUSE_SECONDS = 0.2
@@ -87,11 +87,15 @@ class Port:
         key: str | None = None,
         method: str | None = None,
         parse: Callable[[bytearray], Any] = json.loads,
+        is_whole: Callable[[bytearray], bool] | None = None,
+        on_retry: Callable[[], object] = lambda: None,
     ) -> T:
         """What `read` makes of the JSON at `path`, which must be about `key` if that is given.
 
         The `method` is POST if there is a `body`, and GET by default. Once any other than a GET may
         have arrived, the refusal of a later attempt leaves the outcome unknown.
+
+        An answer that the gateway streams has no limit, and is asked for again unless it `is_whole`.
         """
         method = method or ("GET" if body is None else "POST")
         deadline, trouble, may_have_arrived = time.monotonic() + self._timeout, "none", False
@@ -101,7 +105,7 @@ class Port:
                 upload = len(body or b"") / THINNEST_BYTES_PER_SECOND
                 end = min(end, time.monotonic() + upload + KEY_SECONDS)
             try:
-                answer, text = self._exchange(method, path, body, headers or {}, end)
+                answer, text = self._exchange(method, path, body, headers or {}, end, is_whole)
             except (HTTPError, OSError) as error:
                 trouble = harmless(str(error))
                 may_have_arrived |= not _is_unconnected(error)
@@ -115,6 +119,7 @@ class Port:
                 if answer.status == 200:
                     with untrusted():
                         return read(parse(text))
+                _raise_if_misled(answer, text)
                 refusal = _refusal(answer, text)
                 if not _may_pass(answer):
                     if method == "GET" or not may_have_arrived or refusal.status in VERDICTS:
@@ -127,6 +132,7 @@ class Port:
                 trouble, may_have_arrived = str(refusal), True
                 if (asked := answer.headers.get("Retry-After", "")).isdecimal():
                     pause = float(asked)
+            on_retry()
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
         advice = " (a thin link may need a longer `timeout`)" if body else ""
         raise TimeoutError(
@@ -140,6 +146,7 @@ class Port:
         body: bytes | None,
         headers: Mapping[str, str],
         deadline: float,
+        is_whole: Callable[[bytearray], bool] | None,
     ) -> tuple[BaseHTTPResponse, bytearray]:
         """One attempt. An answer that is still arriving at the `deadline` is waited for."""
         began, text = time.monotonic(), bytearray()
@@ -155,13 +162,15 @@ class Port:
             preload_content=False,
         ) as answer:
             most = MOST_ANSWER_BYTES if answer.status in (200, 410) else MOST_PROBLEM_BYTES
+            is_streamed = answer.status == 200 and is_whole is not None
             while part := answer.read1(1 << 16, decode_content=False):
                 text += part
-                require(len(text) <= most, "the answer is too long")
+                require(is_streamed or len(text) <= most, "the answer is too long")
                 if time.monotonic() > max(deadline, began + len(text) / THINNEST_BYTES_PER_SECOND):
                     raise TimeoutError("the answer takes too long")
-        # To the library, a connection that ends in the headers is an answer with no body.
-        if answer.status == 200 and not text:
+        # To the library, a connection that ends in the headers is an answer with no body. A proxy that
+        # speaks HTTP/1.0 to the gateway cannot tell a stream that has broken off from a whole one.
+        if answer.status == 200 and not (is_whole or bool)(text):
             raise ConnectionError("the answer has broken off")
         return answer, text
 
@@ -198,6 +207,13 @@ def _is_unconnected(error: Exception) -> bool:
     """Whether `error` has ended an attempt before any of its request had left."""
     causes = error, *error.args
     return any(isinstance(it, ConnectTimeoutError | SSLCertVerificationError) for it in causes)
+
+
+def _raise_if_misled(answer: BaseHTTPResponse, text: bytearray) -> None:
+    if answer.status == 409:
+        with suppress(LookupError, TypeError, ValueError, RecursionError):
+            problem = json.loads(text)
+            raise Misled(int(problem["slot"]), str(problem["detail"]))
 
 
 def _refusal(answer: BaseHTTPResponse, text: bytearray) -> Refused:

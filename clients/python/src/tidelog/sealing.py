@@ -1,6 +1,7 @@
 """Opening sealed envelopes, with a disclosure or with a party's view keys (rules Y3 and Y4)."""
 
 import hmac
+import os
 import tomllib
 from collections.abc import Iterable
 from os import PathLike
@@ -18,6 +19,8 @@ from .untrusted import decode_text
 
 SALT_BYTES, KEY_BYTES, TAG_BYTES, WRAP_BYTES = 16, 32, 16, 48
 NONCE, UNPACKED = bytes(12), b"\0"
+# A key file's group may read it, since that is how Kubernetes and systemd hand a secret over.
+FORBIDDEN_MODES = 0o037
 
 
 class _Parts(NamedTuple):
@@ -70,6 +73,13 @@ def unseal(cluster: bytes, account: int, envelope: Envelope, disclosure: bytes) 
     return envelope._replace(key=name, data=data, sealed=b"", disclosure=disclosure)
 
 
+def _secret_text(path: Path) -> str:
+    mode = path.stat().st_mode & 0o777
+    if os.name == "posix" and mode & FORBIDDEN_MODES:
+        raise ValueError(f"{path} holds secrets, but its mode is {mode:04o}; run chmod 600 {path}")
+    return decode_text(path.read_bytes())
+
+
 class ViewKeys:
     """The secret view keys of a party, or of several, over all their rotations."""
 
@@ -81,8 +91,8 @@ class ViewKeys:
 
     @classmethod
     def load(cls, *paths: str | PathLike[str]) -> "ViewKeys":
-        """Reads these files."""
-        files = (tomllib.loads(decode_text(Path(path).read_bytes())) for path in paths)
+        """Reads these files. It raises `ValueError` for one whose mode is too open."""
+        files = (tomllib.loads(_secret_text(Path(path))) for path in paths)
         return cls(table for file in files for table in file["key"])
 
     def open(

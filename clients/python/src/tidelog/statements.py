@@ -1,5 +1,6 @@
 """Checking a statement: all payments of one topic in one period (rule X20)."""
 
+import json
 import re
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE
 from collections.abc import Callable, Iterable, Iterator
@@ -19,7 +20,7 @@ from .kinds import COUNTED
 from .order import beat_of, block_hash, check_order_acks
 from .proofs import Held, disclosed, signed_payment
 from .reads import Slots
-from .times import MINUTE_MILLIS, as_millis, as_minute, block_time, time_of
+from .times import MINUTE_MILLIS, as_millis, as_minute, block_time, leaf_time, time_of
 from .topics import index_root, topic_page
 from .untrusted import (
     Json,
@@ -119,6 +120,32 @@ def check_statement(
     return Statement(
         checker.topic, time_of(checker.since), time_of(checker.until), count, retired, sealed
     )
+
+
+def is_whole(text: bytearray) -> bool:
+    """Whether a statement from a trusted maker goes on to a slot after its period. Nothing is verified."""
+    lines = map(json.loads, _backwards(text))
+    try:
+        until = _period(json.loads(text[: text.index(b"\n")])["statement"])[1]
+        last = next(lines)
+        if "checkpointed" in last:
+            return leaf_time(last["checkpointed"]["page"]["slots"][-1]).millis >= until
+        first, page = last["attested"]["first"], last["attested"]["page"]
+        end = first + sum(len(it["slots"]) for it in page["parts"])
+        earlier = (it["attested"]["page"]["blocks"] for it in lines if "attested" in it)
+        blocks = page["blocks"] or next(filter(None, earlier))
+        return any(it["first_slot"] < end and block_time(it).millis >= until for it in blocks)
+    except (LookupError, TypeError, ValueError, StopIteration):
+        return False
+
+
+def _backwards(text: bytearray) -> Iterator[bytearray]:
+    """Its lines, from the last."""
+    end = len(text) - 1
+    while end > 0:
+        start = text.rfind(b"\n", 0, end) + 1
+        yield text[start : end + 1]
+        end = start - 1
 
 
 def _lines(text: TextIOWrapper) -> Iterator[Json]:

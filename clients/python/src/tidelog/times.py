@@ -74,3 +74,11 @@ def in_rfc_3339(time: Time | None) -> str | None:
     if time.utcoffset() is None:
         raise ValueError(f"{time} names no zone: give it a `tzinfo`, such as `datetime.UTC`")
     return time.astimezone(UTC).isoformat()
+
+
+def times_of(answer: Json) -> dict[str, datetime | None]:
+    """The `time` and the `not_after` of a gateway's answer."""
+    return {
+        name: datetime.fromisoformat(answer[name]) if name in answer else None
+        for name in ["time", "not_after"]
+    }
