@@ -6,7 +6,9 @@
 //! `docs/export.md` is the user's guide.
 
 mod address;
+mod copy;
 mod database;
+mod flaws;
 mod frozen;
 mod hosts;
 mod names;
@@ -40,7 +42,7 @@ use crate::state;
 use crate::view_key_choice::ViewKeyChoice;
 use database::{Database, is_passing, state_of};
 use names::Names;
-use seal::Unsealed;
+use position::Unsealed;
 use table::{Rows, Source, Table, Written};
 use watch::{Patience, Watch};
 

@@ -1,17 +1,29 @@
 //! The one row of NAME_position, as any release has written it.
 
+use std::fmt;
+
 use anyhow::{Result, bail, ensure};
 use tidelog_client::Landmark;
 use tidelog_core::Slot;
-use tokio_postgres::types::{FromSql, Type};
-use tokio_postgres::{GenericClient, Row};
+use tokio_postgres::types::{FromSql, ToSql, Type};
+use tokio_postgres::{GenericClient, Row, Transaction};
 
 use super::names::Names;
 use super::parties::Parties;
-use super::seal::Unsealed;
 
 /// That of the tables' columns. `setup.rs` lists what each has added.
 pub const VERSION: i32 = 7;
+
+/// The tables are missing, of an earlier release, flawed or no longer sealed. Only an operator
+/// mends that.
+#[derive(Debug)]
+pub struct Unsealed(pub String);
+
+impl fmt::Display for Unsealed {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0)
+    }
+}
 
 pub struct Position {
     pub cluster: String,
@@ -78,6 +90,30 @@ impl Position {
             self.next
         ))
     }
+}
+
+/// Gives these `columns` their `values`, and fails if a trigger, a rule or a policy prevents that.
+pub async fn update(
+    transaction: &Transaction<'_>,
+    names: &Names,
+    columns: &str,
+    values: &[(&(dyn ToSql + Sync), Type)],
+) -> Result<()> {
+    let position = &names.position;
+    let new = Vec::from_iter((1..=values.len()).map(|at| format!("${at}"))).join(", ");
+    // Of all updates, only one that sets the next slot moves the export.
+    let moved = if columns.contains("next_slot") { ", moved_at = now()" } else { "" };
+    let update = format!(
+        "UPDATE {position} SET ({columns}) = ROW({new}){moved}
+         RETURNING ROW({columns}) IS NOT DISTINCT FROM ROW({new})"
+    );
+    let stored = transaction.query_typed(&update, values).await?;
+    ensure!(
+        matches!(&stored[..], [row] if row.try_get(0)?),
+        "the table {position} has not stored what was written to it, so nothing was exported\n\
+         remedy: drop the trigger, rule or policy that changes or skips its updates"
+    );
+    Ok(())
 }
 
 /// The value of a column, unless the row's version lacks it. A column of that name is then the owner's.

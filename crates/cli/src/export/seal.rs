@@ -14,13 +14,13 @@
 //! server's files, `VACUUM FULL` and `pg_repack`.
 
 use std::collections::HashSet;
-use std::fmt;
 
 use anyhow::Result;
 use tokio_postgres::Transaction;
 use tokio_postgres::types::Type;
 
 use super::names::Names;
+use super::position;
 
 /// Lets the rest of a transaction pass the guards.
 pub const PASS_GUARDS: &str = "SET LOCAL tidelog.writing = on";
@@ -31,6 +31,7 @@ const STATEMENT_GUARD: &str = "tidelog_seal_statement";
 const ANY_LOAD: (&str, &str) = ("BEFORE INSERT", "STATEMENT");
 /// Logical replication fires only this kind, and a new partition inherits only this kind.
 const ROW_GUARD: &str = "tidelog_seal_row";
+pub const GUARDS: &[&str] = &[ROW_GUARD, STATEMENT_GUARD];
 /// What the names of the two functions end with.
 const UNSEAL: &str = "unseal";
 const GUARD_PARTITIONS: &str = "guard";
@@ -45,19 +46,11 @@ const PLACE: &str = "SELECT relnamespace::regnamespace::text AS schema,
         format('%s.%I', relnamespace::regnamespace, relname) AS place
     FROM pg_class WHERE oid = $1::regclass";
 
-/// The tables are missing, of an earlier release, or no longer sealed. Only an operator mends that.
-#[derive(Debug)]
-pub struct Unsealed(pub String);
-
-impl fmt::Display for Unsealed {
-    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        out.write_str(&self.0)
-    }
-}
-
 /// What the server's catalogue says of the tables at one moment.
-#[derive(Debug, PartialEq)]
 pub struct Catalogue {
+    /// The object ids of the two tables.
+    pub position: u32,
+    rows: u32,
     /// The server, the position's name, and the two tables with their guards.
     head: String,
     partitions: Vec<Partition>,
@@ -65,7 +58,6 @@ pub struct Catalogue {
     pub triggers: Vec<String>,
 }
 
-#[derive(Debug, PartialEq)]
 struct Partition {
     id: u32,
     /// The catalogue's rows of the guards that always fire. Any `ALTER` of one changes this.
@@ -98,7 +90,8 @@ impl Catalogue {
                  ARRAY(SELECT DISTINCT tgname::text FROM pg_trigger
                      WHERE tgrelid = ANY(ARRAY(SELECT id FROM tables))
                      AND NOT tgisinternal AND tgenabled <> 'D'
-                     AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}') ORDER BY 1)
+                     AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}') ORDER BY 1),
+                 $1::regclass::oid, $2::regclass::oid
              FROM ({PLACE}) AS position"
         );
         let tables = [(&names.position as _, Type::TEXT), (&names.rows as _, Type::TEXT)];
@@ -106,10 +99,17 @@ impl Catalogue {
         let (ids, guards): (Vec<u32>, Vec<String>) = (row.try_get(1)?, row.try_get(2)?);
         let partitions = ids.into_iter().zip(guards).map(|(id, guards)| Partition { id, guards });
         Ok(Self {
+            position: row.try_get(4)?,
+            rows: row.try_get(5)?,
             head: row.try_get(0)?,
             partitions: partitions.collect(),
             triggers: row.try_get(3)?,
         })
+    }
+
+    /// The table of rows, and then all its partitions and heirs.
+    pub fn tables_of_rows(&self) -> Vec<u32> {
+        [self.rows].into_iter().chain(self.partitions.iter().map(|it| it.id)).collect()
     }
 
     /// The seal of the tables as they are now.
@@ -163,12 +163,16 @@ impl Catalogue {
 
     /// Stores the seal and the triggers in the position. The transaction must [`PASS_GUARDS`].
     pub async fn store(&self, transaction: &Transaction<'_>, names: &Names) -> Result<()> {
-        let update = format!("UPDATE {} SET seal = $1, triggers = $2", names.position);
         let seal = self.seal();
         let values = [(&seal as _, Type::TEXT), (&self.triggers as _, Type::TEXT_ARRAY)];
-        transaction.execute_typed(&update, &values).await?;
-        Ok(())
+        position::update(transaction, names, "seal, triggers", &values).await
     }
+}
+
+/// Breaks the seal, so that no exporter of any release writes until the tables are adopted.
+pub async fn clear(transaction: &Transaction<'_>, names: &Names) -> Result<()> {
+    let update = format!("UPDATE {} SET seal = NULL WHERE seal IS NOT NULL", names.position);
+    Ok(transaction.batch_execute(&update).await?)
 }
 
 /// Whether `table` has a guard, and so has been set up by this release or a later one.
@@ -228,7 +232,7 @@ pub async fn guard(transaction: &Transaction<'_>, names: &Names) -> Result<()> {
     guards.push((rows.clone(), ROW_GUARD, ("AFTER INSERT", "ROW")));
     for row in transaction.query_typed(&select, &tables).await? {
         let table: String = row.try_get(0)?;
-        for guard in [ROW_GUARD, STATEMENT_GUARD] {
+        for guard in GUARDS {
             script += &format!("DROP TRIGGER IF EXISTS {guard} ON {table};");
         }
         if row.try_get::<_, i32>(1)? > 0 {
@@ -268,6 +272,8 @@ mod tests {
     #[test]
     fn a_seal_holds_only_for_its_server_tables_and_guards_and_tells_which_partitions_are_new() {
         let catalogue = |partitions: &[(u32, &str)]| Catalogue {
+            position: 20,
+            rows: 21,
             head: "71 public.t_position 20:30.740 21:31.740,32.740;".into(),
             partitions: Vec::from_iter(
                 partitions.iter().map(|&(id, guards)| Partition { id, guards: guards.into() }),

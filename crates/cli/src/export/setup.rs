@@ -15,6 +15,7 @@ use tokio_postgres::error::SqlState;
 use tokio_postgres::types::Type;
 
 use super::database::{self, Database, state_of};
+use super::flaws::{Flaw, require_firing_role};
 use super::names::Names;
 use super::position::{Position, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
@@ -118,6 +119,10 @@ impl Target {
         let update = format!("UPDATE {position} SET version = {VERSION}, next_slot = {next}");
         transaction.batch_execute(&update).await?;
         let catalogue = Catalogue::read(&transaction, &self.table).await?;
+        require_firing_role(&transaction).await?;
+        if let Some(flaw) = Flaw::find(&transaction, &catalogue, &self.table).await? {
+            bail!(flaw.refusal);
+        }
         catalogue.store(&transaction, &self.table).await?;
         transaction.commit().await?;
         let triggers = list(&catalogue.triggers);
@@ -164,6 +169,12 @@ impl Adopt {
         transaction.batch_execute(&format!("LOCK TABLE {position}, {rows}")).await?;
         let found = Position::read(transaction, names, "").await?;
         let catalogue = Catalogue::read(transaction, names).await?;
+        // This comes first, since a foreign table takes no guard, and may seem to be sealed.
+        if let Some(Flaw { breaks_seal: true, refusal }) =
+            Flaw::find(transaction, &catalogue, names).await?
+        {
+            bail!(refusal);
+        }
         // Repeated later with the same slot, the command would have deleted rows booked again.
         ensure!(
             found.version < VERSION

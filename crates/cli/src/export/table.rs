@@ -4,44 +4,20 @@
 //! its owner has deleted and those of [other parties](super::parties). Every write keeps this true by itself: in one transaction it locks the position, copies
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
-use std::pin::pin;
-use std::time::UNIX_EPOCH;
-
-use anyhow::{Result, ensure};
-use bytes::{BufMut, BytesMut};
-use futures::SinkExt;
+use anyhow::{Result, bail, ensure};
 use tidelog_client::{Entry, Landmark};
 use tidelog_core::{Digest, Slot};
 use tidelog_verdict::lines::printable;
-use tokio_postgres::types::{IsNull, ToSql, Type};
+use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
 
+use super::copy::{COLUMN_NAMES, COLUMNS, copy};
+use super::flaws::{Flaw, require_firing_role, require_rows};
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
 use super::names::Names;
 use super::parties::Parties;
-use super::position::{Position, VERSION, require_tables};
-use super::seal::{Catalogue, PASS_GUARDS};
-
-const COLUMN_NAMES: &str =
-    "slot, index, key, topics, expiry, data, payer, time, account, not_after, disclosure";
-const COLUMNS: [Type; 11] = [
-    Type::INT8,
-    Type::INT4,
-    Type::BYTEA,
-    Type::BYTEA_ARRAY,
-    Type::INT8,
-    Type::BYTEA,
-    Type::TEXT,
-    Type::TIMESTAMPTZ,
-    Type::INT4,
-    Type::TIMESTAMPTZ,
-    Type::BYTEA,
-];
-/// What the rows of a binary `COPY` stand between.
-const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
-const COPY_TRAILER: i16 = -1;
-/// So much is sent at once. The library's own writer sends 4 KB, which costs both ends more than the rows do.
-const PIECE_BYTES: usize = 64 << 10;
+use super::position::{self, Position, VERSION, require_tables};
+use super::seal::{self, Catalogue, PASS_GUARDS};
 
 /// What a table is a copy of.
 pub struct Source {
@@ -142,13 +118,27 @@ impl Table<'_> {
         on_progress: impl Fn(),
     ) -> Result<Option<Written>> {
         self.check_source(&position)?;
-        transaction.batch_execute(LIFT_LIMIT).await?;
-        let catalogue = Catalogue::read(&transaction, self.names).await?;
+        ensure!(position.version == VERSION, position.unsealed(self.names));
+        let next = position.next;
+        let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
+        let catalogue = self.lock(&transaction, !new.is_empty()).await?;
         let seal = position.seal.as_deref();
-        ensure!(
-            position.version == VERSION && catalogue.upholds(&transaction, seal).await?,
-            position.unsealed(self.names)
-        );
+        let (flaw, is_sealed, ()) = tokio::try_join!(
+            Flaw::find(&transaction, &catalogue, self.names),
+            catalogue.upholds(&transaction, seal),
+            require_firing_role(&transaction)
+        )?;
+        match flaw {
+            Some(Flaw { breaks_seal: true, refusal }) => {
+                seal::clear(&transaction, self.names).await?;
+                transaction.commit().await?;
+                bail!(refusal);
+            }
+            // A restore has flaws for a while, and adopting the tables mends some.
+            _ if !is_sealed => bail!(position.unsealed(self.names)),
+            Some(flaw) => bail!(flaw.refusal),
+            None => {}
+        }
         // A write that is undone leaves a new partition no longer empty, so this is committed first.
         if seal != Some(&catalogue.seal())
             || position.triggers.as_ref() != Some(&catalogue.triggers)
@@ -159,26 +149,15 @@ impl Table<'_> {
             transaction.commit().await?;
             return Ok(None);
         }
-        let Position { next, landmark, parties, .. } = position;
+        let Position { landmark, parties, .. } = position;
         let parties = parties.joined(&rows.parties, self.names)?;
         if !(rows.from..rows.next).contains(&next) {
             return Ok(Some(Written { next, landmark, rows: 0 }));
         }
-        let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
-        let mut copied = 0;
-        if !new.is_empty() {
-            copied = self.copy(&transaction, new, on_progress).await?;
-            // Only the `COPY` has locked the table of rows, which can have been replaced until then.
-            if Catalogue::read(&transaction, self.names).await? != catalogue {
-                transaction.rollback().await?;
-                return Ok(None);
-            }
+        let sent = new.len() as u64;
+        if sent > 0 && copy(&transaction, &self.names.rows, new, on_progress).await? != sent {
+            require_rows(&transaction, &catalogue, self.names, (next, sent)).await?;
         }
-        let update = format!(
-            "UPDATE {} SET next_slot = $1, landmark = $2, parties = $3, parties_left_out = $4,
-                 moved_at = now()",
-            self.names.position
-        );
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
         let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
         let [held, left_out] = [parties.held, parties.left_out].map(Vec::from_iter);
@@ -188,61 +167,22 @@ impl Table<'_> {
             (&held as _, Type::TEXT_ARRAY),
             (&left_out as _, Type::TEXT_ARRAY),
         ];
-        transaction.execute_typed(&update, &values).await?;
+        let columns = "next_slot, landmark, parties, parties_left_out";
+        tokio::try_join!(
+            position::update(&transaction, self.names, columns, &values),
+            require_firing_role(&transaction)
+        )?;
         transaction.commit().await?;
-        Ok(Some(Written { next: rows.next, landmark, rows: copied }))
+        Ok(Some(Written { next: rows.next, landmark, rows: sent }))
     }
 
-    async fn copy(
-        &self,
-        transaction: &Transaction<'_>,
-        entries: &[Entry],
-        on_progress: impl Fn(),
-    ) -> Result<u64> {
-        let rows = &self.names.rows;
-        let copy = format!("COPY {rows} ({COLUMN_NAMES}) FROM STDIN BINARY");
-        let (mut sink, mut piece) =
-            (pin!(transaction.copy_in(&copy).await?), BytesMut::from(COPY_HEADER));
-        for entry in entries {
-            let (slot, index) =
-                (i64::try_from(entry.position.slot.0)?, i32::try_from(entry.position.index)?);
-            let (payer, key) = (entry.payer(), entry.key());
-            let topics = key.map(|_| entry.topics());
-            // That of a payment which counts is near its slot.
-            let expiry = entry
-                .unsigned_payment()
-                .map(|it| i64::try_from(it.validity().expiry.0))
-                .transpose()?;
-            let [time, not_after] =
-                [entry.time, entry.not_after()].map(|it| Some(UNIX_EPOCH + it?.unix_time()));
-            let account = entry.account().map(|it| i32::from(it.0));
-            let (data, disclosure) = (&entry.data()[..], entry.disclosure());
-            let disclosure = disclosure.as_ref().map(|it| &it.0[..]);
-            put_row(
-                &mut piece,
-                [
-                    &slot,
-                    &index,
-                    &key,
-                    &topics,
-                    &expiry,
-                    &data,
-                    &payer,
-                    &time,
-                    &account,
-                    &not_after,
-                    &disclosure,
-                ],
-            )?;
-            if piece.len() >= PIECE_BYTES {
-                sink.send(piece.split()).await?;
-                on_progress();
-            }
-        }
-        piece.put_i16(COPY_TRAILER);
-        sink.send(piece).await?;
-        on_progress();
-        Ok(sink.finish().await?)
+    /// Reads the catalogue. A write that `has_rows` first locks both tables and all partitions
+    /// against changes. An empty one need not wait for an index that is being built.
+    async fn lock(&self, transaction: &Transaction<'_>, has_rows: bool) -> Result<Catalogue> {
+        let Names { rows, position, .. } = self.names;
+        let lock = format!("{LIFT_LIMIT}; LOCK TABLE {position}, {rows} IN ROW EXCLUSIVE MODE");
+        transaction.batch_execute(if has_rows { &lock } else { LIFT_LIMIT }).await?;
+        Catalogue::read(transaction, self.names).await
     }
 
     /// It is checked at each write, since the tables may have been replaced meanwhile.
@@ -270,21 +210,4 @@ impl Table<'_> {
         );
         Ok(())
     }
-}
-
-/// Adds a row in the format of a binary `COPY`.
-fn put_row(piece: &mut BytesMut, values: [&dyn ToSql; COLUMNS.len()]) -> Result<()> {
-    const NULL: i32 = -1;
-    piece.put_i16(COLUMNS.len() as i16);
-    for (value, column) in values.into_iter().zip(&COLUMNS) {
-        piece.put_i32(NULL);
-        let start = piece.len();
-        if let IsNull::No =
-            value.to_sql_checked(column, piece).map_err(anyhow::Error::from_boxed)?
-        {
-            let length = i32::try_from(piece.len() - start)?.to_be_bytes();
-            piece[start - length.len()..start].copy_from_slice(&length);
-        }
-    }
-    Ok(())
 }

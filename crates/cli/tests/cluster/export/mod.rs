@@ -1,6 +1,7 @@
 //! `tidelog export`, into a real PostgreSQL server. `checks/all` installs one.
 
 mod access;
+mod alterations;
 mod charters;
 mod forks;
 mod hangs;
