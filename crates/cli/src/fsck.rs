@@ -243,6 +243,14 @@ fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> i
     for run in &inspection.damaged_slots {
         writeln!(out, "DAMAGED slots   {} to {}", run.start, run.end.minus(1))?;
     }
+    for run in &inspection.uncopied_slots {
+        writeln!(
+            out,
+            "MISSING copies  of slots {} to {} in the bucket",
+            run.start,
+            run.end.minus(1)
+        )?;
+    }
     if inspection.has_unlisted_loss {
         writeln!(
             out,

@@ -19,7 +19,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, FullBlock, Slot};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, Opening, Result, Settings, Store, blocks,
+    Archive, Disk, Error, Found, Held, Opening, Result, Settings, Store,
+    archive::name::{FOLDER_SLOTS, PackPath, Section},
+    blocks,
     chunks::{self, Stored},
     disk::{Files, ScratchDisk},
     format::{Location, Manifest, Segment, segment_path, without_flaws},
@@ -67,6 +69,8 @@ pub struct Inspection {
     pub packs: u64,
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
+    /// The slots that a mirror has on its disk, and that its bucket has lost.
+    pub uncopied_slots: Vec<Range<Slot>>,
     /// The slots whose spilled chunks the archive may have lost, and that are still owed.
     pub lost_shares: Vec<Range<Slot>>,
     /// Files that are gone, or do not hold what was written to them.
@@ -86,6 +90,7 @@ impl Inspection {
             && !self.has_unlisted_loss
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
+            && self.uncopied_slots.is_empty()
             && self.lost_shares.is_empty()
             && self.damaged_files.is_empty())
     }
@@ -142,6 +147,7 @@ pub(crate) fn inspect(
     inspector.try_read(store.payers_pin())?;
     inspector.try_read(store.witnesses())?;
     inspector.spilled()?;
+    let remade_proofs = inspector.proofs()?;
     let files = Files::new(disk);
     let unmended = inspector.try_read(openings::damaged(&files))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;
@@ -150,12 +156,15 @@ pub(crate) fn inspect(
         .into_iter()
         .try_for_each(|lane| inspector.try_read(store.evidence(lane)).map(drop))?;
 
-    let mut damaged = RangeSet::new();
+    let (mut damaged, mut uncopied) = (RangeSet::new(), RangeSet::new());
     for slot in (store.log().start().0..report.slots.0).map(Slot) {
         match inspector.try_read(inspector.slot(slot))? {
             None | Some(Some(Held::Whole(_))) => {}
             Some(Some(Held::Thinned(_))) => report.thinned_slots += 1,
             Some(Some(Held::Damaged) | None) => damaged.insert(slot..slot.next()),
+        }
+        if inspector.try_read(store.log().read_copy(slot))? == Some(None) {
+            uncopied.insert(slot..slot.next());
         }
         progress(slot.next(), report.slots);
     }
@@ -168,13 +177,16 @@ pub(crate) fn inspect(
         (report.records, report.owed_up_to) = (records.into_values().collect(), lost.restoration.0);
     }
     report.damaged_slots = damaged.into_iter().collect();
+    report.uncopied_slots = uncopied.into_iter().collect();
     report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
     let has_gaps = !report.damaged_slots.is_empty() || !report.missing_blocks.is_empty();
     let is_repaired = |path: &String| {
         let of_blocks = path.starts_with("blocks/0") || path.starts_with("archive/blocks/");
-        let of_slots = path.starts_with("log/0") || path.starts_with("archive/log/");
-        of_slots && report.damaged_slots.is_empty()
+        let of_slots = path.starts_with("log/0")
+            || path.starts_with("archive/log/") && report.uncopied_slots.is_empty();
+        remade_proofs.contains(path)
+            || of_slots && report.damaged_slots.is_empty()
             || path.starts_with("archive/spilled/") && report.lost_shares.is_empty()
             || of_blocks && report.missing_blocks.is_empty()
             || path.starts_with("archive/index/") && !has_gaps
@@ -193,6 +205,12 @@ pub(crate) fn mended(files: &Files, archive: &dyn Archive, path: &str) -> Option
         Some(name) => without_flaws(name, &archive.get(name).ok()??),
         None => without_flaws(path, &files.read_whole(path).ok()??),
     }
+}
+
+/// The pack that a damaged `file` is, if that holds a mirror's proofs or handovers.
+pub(crate) fn pack_of_proofs(file: &str) -> Option<PackPath> {
+    let path = PackPath::parse(file.strip_prefix("archive/")?)?;
+    Section::OF_MIRRORS.contains(&path.section).then_some(path)
 }
 
 struct Inspector<'a> {
@@ -269,6 +287,29 @@ impl Inspector<'_> {
             self.try_read(self.store.holdings().scrub_spilled(&mut left))?;
         }
         Ok(())
+    }
+
+    /// Reports the packs of proofs that the archive must hold and lacks. Returns the damaged ones
+    /// for which others make up.
+    fn proofs(&self) -> Result<BTreeSet<String>> {
+        let Store { packs, proofs, files, .. } = self.store;
+        for section in Section::OF_MIRRORS {
+            for folder in 0..packs.catalogue.end(section).0.div_ceil(FOLDER_SLOTS) {
+                let inventory = self.try_read(packs.take_inventory(section, folder))?;
+                for entry in inventory.into_iter().flat_map(|it| it.missing) {
+                    files.report_damage(&format!("archive/{}", entry.path));
+                }
+            }
+        }
+        let mut remade = BTreeSet::new();
+        for file in files.damaged() {
+            if let Some(path) = pack_of_proofs(&file)
+                && self.try_read(proofs.is_made_up(path))? == Some(true)
+            {
+                remade.insert(file);
+            }
+        }
+        Ok(remade)
     }
 
     fn blocks(&self, report: &mut Inspection) -> Result<()> {

@@ -18,7 +18,7 @@ pub const FSCK_NOTE: &str = "fsck-has-failed";
 /// Takes back the note of a check, since that has found nothing wrong.
 pub fn withdraw_fsck_note(disk: Arc<dyn Disk>) -> Result<()> {
     let files = Files::new(disk);
-    if is_there(&files)? { files.remove(FSCK_NOTE) } else { Ok(()) }
+    if is_there(&files)? { remove(&files) } else { Ok(()) }
 }
 
 /// Turns the note into a search, which the list of losses remembers from then on.
@@ -29,9 +29,14 @@ pub(crate) fn take_over(files: &Files, losses: &Losses) -> Result<()> {
         );
         losses.add(Loss::ANY_PACK);
         losses.save()?;
-        files.remove(FSCK_NOTE)?;
+        remove(files)?;
     }
     Ok(())
+}
+
+fn remove(files: &Files) -> Result<()> {
+    files.remove(FSCK_NOTE)?;
+    files.sync_folder("")
 }
 
 fn is_there(files: &Files) -> Result<bool> {

@@ -17,7 +17,7 @@ use tidelog_core::{Digest, Slot, codec};
 
 use crate::{
     ArchiveKey, Result, Settings,
-    archive::{name::Section, packs::Packs},
+    archive::{name::Section, packs::Packs, upload::Upload},
     disk::Files,
     format::{Origin, Table},
     losses::Losses,
@@ -162,7 +162,8 @@ impl<T: Serialize + DeserializeOwned, const WIDTH: usize> Index<T, WIDTH> {
             let seen = self.local.read_piece(piece)?;
             if let Some(bytes) = self.united(piece, &seen, as_archived)? {
                 let tagged = (bytes.clone(), key.tag_over(&self.purpose(piece), &bytes));
-                self.packs.put_in(Section::Index, &[(self.place(piece), tagged)].into())?;
+                let values = [(self.place(piece), tagged)].into();
+                self.packs.secure(&Upload::of(Section::Index, &values))?;
                 let mut cached = self.cached.lock();
                 cached.0.pop(&piece);
                 cached.1 += 1;

@@ -31,6 +31,7 @@ mod bookmark;
 mod chunks;
 mod claim;
 mod commit;
+mod copy_scrub;
 mod disk;
 mod error;
 mod evidence;

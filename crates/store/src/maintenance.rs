@@ -4,6 +4,7 @@ use tidelog_core::Slot;
 
 use crate::{
     Error, Result, Store,
+    archive::name::Section,
     turns::{AnyTime, Turns},
 };
 
@@ -107,6 +108,7 @@ impl Store {
                 let failure = self.scrub.lock().failure();
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
+                self.scrub_copies(turns);
                 let crowded =
                     [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
                 self.packs.access.probe(crowded.contains(&true));
@@ -123,6 +125,20 @@ impl Store {
         };
         self.losses.save()?;
         Ok(has_more)
+    }
+
+    /// Reads a little of what only a mirror keeps in its bucket.
+    fn scrub_copies(&self, turns: &mut dyn Turns) {
+        use Section::{Handovers, Log, Proofs, Unattested};
+        let packs = &self.packs;
+        if self.log.copies_ahead() && packs.access.is_readable() && packs.catalogue.is_complete() {
+            let read = |section, left: &mut _| match section {
+                Log => self.log.scrub_copy(left),
+                _ => self.proofs.scrub(section, left),
+            };
+            let sections = [Log, Proofs, Unattested, Handovers];
+            self.copy_scrub.lock().step(&self.files, turns, &sections, read);
+        }
     }
 
     /// Holds the catalogue against the archive's root at once, and lets a long walk take turns.

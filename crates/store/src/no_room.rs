@@ -11,6 +11,7 @@ use tracing::subscriber::{NoSubscriber, with_default};
 
 use crate::{
     Archive, Disk, Result, Settings, Store,
+    archive::{name::Section, upload::Upload},
     chunks::{self, Progress},
     disk::{Files, ScratchDisk},
     format::{Manifest, note, segment_path},
@@ -58,7 +59,7 @@ impl FullDisk<'_> {
                 view.packs.access.claim()?;
                 self.settings.owner().overwrite_version(&self.files)?;
                 // The next start takes these packs from the archive's catalogue into the disk's.
-                view.packs.put_spilled(&ordered)?;
+                view.packs.secure(&Upload::of(Section::Spilled, &ordered))?;
                 complete = Some(Manifest { first: old.first + 1, last: old.last, state });
                 Ok(true)
             })?;

@@ -59,6 +59,7 @@ impl Store {
             proofs: Proofs::new(packs.clone()),
             packs,
             scrub: Mutex::default(),
+            copy_scrub: Mutex::default(),
             bookmark_file: bookmark_file.into(),
             is_in_first_pass: true.into(),
             scrub_failure: Mutex::default(),

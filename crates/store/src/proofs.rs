@@ -14,7 +14,7 @@ use tidelog_core::{Ack, Attestation, FullBlock, Handover, MirrorList, NodeId, Sl
 use crate::{
     Result,
     archive::{
-        name::{FOLDER_SLOTS, Section, slots_of_folder},
+        name::{FOLDER_SLOTS, PackPath, Section, slots_of_folder},
         packs::Packs,
         upload::Upload,
     },
@@ -115,8 +115,7 @@ impl Proofs {
             return Ok(());
         }
         let section = if are_attested { Section::Proofs } else { Section::Unattested };
-        let (values, cuts) = (&values, &cuts);
-        self.packs.put(&Upload { section, values, repairs_end: Slot(0), cuts, leaf: |_| None })
+        self.packs.put(&Upload { cuts: &cuts, ..Upload::of(section, &values) })
     }
 
     /// Makes durable those of all `handovers` that the archive lacks.
@@ -127,9 +126,46 @@ impl Proofs {
         }
         for epoch in self.packs.exact_slots(Section::Handovers, &epochs)?.gaps(&epochs).flatten() {
             let proof = [(Slot(epoch), &handovers[epoch as usize])].into();
-            self.packs.put_in(Section::Handovers, &proof)?;
+            self.packs.put(&Upload::of(Section::Handovers, &proof))?;
         }
         Ok(())
+    }
+
+    /// Reads the last packs of `section` that end within `left`, takes them off its end, and says how
+    /// many bytes that took. What a bad one held is proven again.
+    pub(crate) fn scrub(&self, section: Section, left: &mut Range<u64>) -> Result<u64> {
+        let entries = self.packs.take_last(section, left)?;
+        for entry in &entries {
+            if self.packs.read_back(entry)?.is_none() {
+                self.give_up(entry.path)?;
+            }
+        }
+        Ok(entries.iter().map(|it| it.bytes).sum())
+    }
+
+    /// Forgets a bad pack, so that its proofs are gathered again. The object stays, and readers
+    /// still use what is left of it.
+    pub(crate) fn give_up(&self, path: PackPath) -> Result<()> {
+        tracing::warn!(%path, "a pack of proofs is damaged or gone, and is made again");
+        self.packs.catalogue.strike(&[path])?;
+        if path.section != Section::Handovers {
+            self.note_unproven(path.name.first..path.name.last.next());
+        }
+        Ok(())
+    }
+
+    /// Whether sound packs hold all that the one at `path` was put with.
+    pub(crate) fn is_made_up(&self, path: PackPath) -> Result<bool> {
+        let (all, mut held) = (path.name.slots(), RangeSet::new());
+        let better = (path.section == Section::Unattested).then_some(Section::Proofs);
+        for section in better.into_iter().chain([path.section]) {
+            for entry in self.packs.catalogue.find(section, all.clone())? {
+                if self.packs.read_back(&entry)?.is_some() {
+                    held.extend(entry.slots.runs());
+                }
+            }
+        }
+        Ok(held.gaps(&all).next().is_none())
     }
 
     /// Notes the slots from `first` on whose proofs this `folder` of the archive should have, and lacks.

@@ -10,7 +10,7 @@ use crate::{
     disk::Files,
     foreign::packs_and_blocks,
     format::Segment,
-    fsck::{inspect, mended},
+    fsck::{inspect, mended, pack_of_proofs},
     losses::Losses,
     openings::{mend_closed_files, mend_marks},
     safety, upgrade,
@@ -38,7 +38,7 @@ pub fn rebuild(
     safety::open_own(&files, &settings, Segment::reopen)?;
     Chunks::new(&files, &settings, losses.clone()).reopen()?;
     blocks.rebuild()?;
-    WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
+    let log = WholeLog::rebuild(&files, settings, packs.clone(), losses.clone())?;
     losses.save()?;
     packs.access.claim()?;
     // An earlier release may still run on this folder, so only a start takes its lists away.
@@ -53,6 +53,21 @@ pub fn rebuild(
     let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;
+    for slots in &inspection.uncopied_slots {
+        log.copy_again(slots.start.0..slots.end.0)?;
+    }
+    for file in &inspection.damaged_files {
+        // One that is gone stays listed, and so fails each check until a start has missed it too.
+        if let Some(path) = pack_of_proofs(file)
+            && matches!(archive.get(&path.to_string()), Ok(Some(_)))
+        {
+            packs.catalogue.strike(&[path])?;
+        }
+    }
+    if !upgrade::is_due(&files)? {
+        packs.catalogue.publish()?;
+        packs.catalogue.save()?;
+    }
     for path in std::mem::take(&mut inspection.flawed_files) {
         let file = mended(&files, &*archive, &path).ok_or_else(|| Error::Damaged(path.clone()))?;
         match path.strip_prefix("archive/") {

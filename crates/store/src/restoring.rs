@@ -11,7 +11,13 @@ use std::{ops::Range, sync::Arc};
 use tidelog_core::{Chunk, FullBlock, Header, Slot, ValidatorId, chunk_size};
 
 use crate::{
-    Result, Store, archive::upload::PACK_BYTES, format::Draft, share::ShareFrame,
+    Result, Store,
+    archive::{
+        name::Section,
+        upload::{PACK_BYTES, Upload},
+    },
+    format::Draft,
+    share::ShareFrame,
     wanted::BYTES_AT_ONCE,
 };
 
@@ -66,7 +72,7 @@ impl Store {
         }
         let (frames, bytes) = (state.fetched.clone(), state.fetched_bytes);
         drop(state);
-        self.packs.put_spilled(&frames)?;
+        self.packs.put(&Upload::of(Section::Spilled, &frames))?;
         let mut state = self.restoring.0.lock();
         state.fetched.retain(|slot, _| !frames.contains_key(slot));
         (state.fetched_bytes, state.steps_since_put) = (state.fetched_bytes - bytes, 0);

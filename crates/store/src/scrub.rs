@@ -42,7 +42,7 @@ use crate::{
 /// How much of one store on the disk a step reads. With a step every 100 ms, that is 10 MB a second.
 const DISK_BYTES: u64 = 1_000_000;
 /// The same for each section of the archive, which may share a link with the validator's peers.
-const ARCHIVE_BYTES: u64 = 200_000;
+pub(crate) const ARCHIVE_BYTES: u64 = 200_000;
 /// How many times as fast a search goes, since an operator may be waiting for its end.
 const SEARCH_PACE: u64 = 10;
 /// How much of the newest part of a store on the disk a first pass reads, which takes about 5 s.
@@ -83,7 +83,7 @@ pub(crate) struct Scrub {
 
 /// The reading of one store, whose parts are numbered.
 #[derive(Default)]
-struct Pass {
+pub(crate) struct Pass {
     /// What is left to read, while a pass is under way.
     left: Option<Runs>,
     /// What could not be read, and why the last such read failed.
@@ -261,7 +261,7 @@ impl Scrub {
         }
         let Self { blocks, log, chunks, thinned, spilled, old_blocks, .. } = self;
         for pass in [blocks, log, chunks, thinned, spilled, old_blocks] {
-            pass.rest = pass.rest.saturating_sub(1);
+            pass.count_rest();
         }
     }
 }
@@ -297,6 +297,16 @@ fn each(read: impl Fn(u64) -> Result<u64>) -> impl Fn(&mut Range<u64>) -> Result
 }
 
 impl Pass {
+    /// A pass that goes on `below` a number, if an earlier one had come that far.
+    pub fn resuming_below(below: Option<u64>) -> Self {
+        Self { resumes_below: below, ..Self::default() }
+    }
+
+    /// Counts a step of its rest.
+    pub fn count_rest(&mut self) {
+        self.rest = self.rest.saturating_sub(1);
+    }
+
     /// The first pass over a store that has these `numbers`.
     fn first(place: &Place, numbers: Range<u64>, newest_bytes: u64) -> Self {
         let mut owed = place.owed.clone();
@@ -319,7 +329,7 @@ impl Pass {
         Self { is_first: false, has_ended: true, rest: self.rest, ..Self::first(&place, slots, 0) }
     }
 
-    fn place(&self) -> Place {
+    pub fn place(&self) -> Place {
         let mut owed = self.owed.clone();
         self.failed.iter().for_each(|run| _ = owed.insert(run.clone()));
         let reached = self.left.as_ref().and_then(|left| Some(left.last()?.end));
@@ -358,7 +368,7 @@ impl Pass {
 
     /// Reads about `share` bytes, unless it rests or its turn ends. `read` takes something off the end
     /// of what is left, and says how many bytes that was.
-    fn step(
+    pub fn step(
         &mut self,
         share: u64,
         turns: &mut dyn Turns,

@@ -21,7 +21,7 @@ const LISTED_SLOTS: usize = 4096;
 pub struct ShardInspection {
     /// How many slots it holds intact.
     pub slots: u64,
-    /// The slots that it lists, and that are gone or fail their check.
+    /// The slots that it lists, and that are gone or fail their check, on the disk or in the archive.
     pub damaged_slots: Vec<Slot>,
     /// Some of the files that are gone, or do not hold what was written to them.
     pub damaged_files: Vec<String>,
@@ -41,8 +41,10 @@ pub fn fsck_shard(
     let store = ShardStore::open(disk.clone(), archive, opening)?;
     let (mut report, mut next) = (ShardInspection::default(), Slot(0));
     while let leaves @ [.., last] = &store.leaves(next..Slot(u64::MAX), LISTED_SLOTS)?[..] {
+        let lost_copies = store.lost_copies(leaves)?;
         for leaf in leaves {
             match store.read(leaf.slot)? {
+                _ if lost_copies.contains(&leaf.slot) => report.damaged_slots.push(leaf.slot),
                 Some(entry) if entry.is_sound(me, &sizes) => report.slots += 1,
                 _ => report.damaged_slots.push(leaf.slot),
             }
@@ -51,6 +53,10 @@ pub fn fsck_shard(
         progress(next, store.end());
     }
     report.damaged_files = store.health().damaged_files;
+    if report.damaged_slots.is_empty() {
+        // No object is ever deleted, so such a pack would fail every check to come.
+        report.damaged_files.retain(|file| !store.has_given_up(file));
+    }
     if forgets {
         // This saves the catalogue without the packs that have failed.
         store.maintain()?;

@@ -18,6 +18,7 @@ use crate::{
     archive::{name::Section, packs::Packs},
     bookmark::{Bookmark, BookmarkFile},
     chunks::Chunks,
+    copy_scrub::CopyScrub,
     disk::Files,
     evidence::{Accused, Evidence},
     holdings::Holdings,
@@ -43,6 +44,7 @@ pub struct Store {
     pub(crate) packs: Arc<Packs>,
     pub(crate) proofs: Proofs,
     pub(crate) scrub: Mutex<Scrub>,
+    pub(crate) copy_scrub: Mutex<CopyScrub>,
     pub(crate) bookmark_file: Mutex<BookmarkFile>,
     /// What the scrub last said, since `status` must not wait for its step.
     pub(crate) is_in_first_pass: AtomicBool,

@@ -242,6 +242,11 @@ impl Packs {
         cached.packs.clear();
     }
 
+    /// Has the next read of `path` go to the archive.
+    pub(super) fn forget_pack(&self, path: PackPath) {
+        self.note_put(path, 0);
+    }
+
     /// Notes that a put of so many `bytes` may have changed `path`.
     pub(super) fn note_put(&self, path: PackPath, bytes: u64) {
         let mut cached = self.cached.lock();

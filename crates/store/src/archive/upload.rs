@@ -1,4 +1,5 @@
-//! Putting slots in the archive, so that their caller may delete its own copy.
+//! Putting slots in the archive. Whoever then deletes its own copy goes through
+//! [`Packs::secure`].
 //!
 //! The same slots get the same name. If that is taken by a pack which must be kept, the new one has
 //! `-2`, `-3` and so on after it. Whatever called for a second copy may strike that too, so it is
@@ -22,7 +23,7 @@ pub(crate) const PACK_BYTES: u64 = 4_000_000;
 /// How many steps of maintenance a mirror or a shard lets pass before it copies its new slots to a
 /// bucket. With a step every 100 ms that is 5 s.
 pub(crate) const STEPS_BETWEEN_COPIES: u32 = 50;
-/// Under how many names a second copy may come back wrong before its put fails. The next try uses the same names.
+/// Under how many names a pack may come back wrong before its put fails. The next try uses the same names.
 const BAD_COPIES: u32 = 3;
 
 /// Slots on their way to the archive.
@@ -37,22 +38,36 @@ pub(crate) struct Upload<'a, T> {
     pub leaf: fn(&T) -> Option<Leaf>,
 }
 
+impl<'a, T> Upload<'a, T> {
+    /// For values that need no care beyond their `section`.
+    pub fn of(section: Section, values: &'a BTreeMap<Slot, T>) -> Self {
+        Self { section, values, repairs_end: Slot(0), cuts: &[], leaf: |_| None }
+    }
+}
+
+/// Which packs are read back as soon as they are put.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ReadBack {
+    All,
+    SecondCopies,
+}
+
 impl Packs {
-    /// Like [`Self::put`], for chunks.
-    pub fn put_spilled<T: Serialize>(&self, values: &BTreeMap<Slot, T>) -> Result<()> {
-        self.put_in(Section::Spilled, values)
-    }
-
-    /// Like [`Self::put`], for values that need no care beyond their `section`.
-    pub fn put_in<T: Serialize>(&self, section: Section, values: &BTreeMap<Slot, T>) -> Result<()> {
-        self.put(&Upload { section, values, repairs_end: Slot(0), cuts: &[], leaf: |_| None })
-    }
-
     /// Makes the values durable, and has the archive's catalogue list them. The disk's does so once
     /// it is [saved](super::catalogue::Catalogue::save).
     pub fn put<T: Serialize>(&self, upload: &Upload<T>) -> Result<()> {
+        self.put_some(upload, |_| true, ReadBack::SecondCopies)
+    }
+
+    /// The same, for the values whose slots are `wanted`.
+    pub(super) fn put_some<T: Serialize>(
+        &self,
+        upload: &Upload<T>,
+        wanted: impl Fn(&Slot) -> bool,
+        read_back: ReadBack,
+    ) -> Result<()> {
         self.refuse_while_in_the_way(upload)?;
-        let mut values = upload.values.iter().peekable();
+        let mut values = upload.values.iter().filter(|(slot, _)| wanted(slot)).peekable();
         let (mut listed, mut entries) = ((String::new(), Listing::new()), Vec::new());
         while let Some(first) = values.next() {
             let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
@@ -71,7 +86,7 @@ impl Packs {
                 self.access.probe_reads();
                 self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
             }
-            entries.push(self.put_pack(upload, &pack, &listed.1)?);
+            entries.push(self.put_pack(upload, &pack, &listed.1, read_back)?);
         }
         // An alarm that a reader has raised over one pack must not hold up the catalogue.
         self.access.probe_reads();
@@ -97,6 +112,7 @@ impl Packs {
         upload: &Upload<T>,
         pack: &[(&Slot, &T)],
         listed: &Listing,
+        read_back: ReadBack,
     ) -> Result<Entry> {
         let slots = Vec::from_iter(pack.iter().map(|(slot, _)| **slot));
         let name = PackName::of(&slots).expect("a pack has its first slot");
@@ -122,7 +138,8 @@ impl Packs {
             let (bytes, outcome) = (file.len() as u64, self.access.put(&text, file.clone()));
             self.note_put(path, if outcome.is_ok() { bytes } else { 0 });
             outcome?;
-            if !self.access.must_read_back(&text, name, is_second || bad_copies > 0)
+            let is_unproven = self.access.must_read_back(&text, name, is_second || bad_copies > 0);
+            if !is_unproven && read_back == ReadBack::SecondCopies
                 || self.access.get(&text)?.as_ref() == Some(&file)
             {
                 let leaves =

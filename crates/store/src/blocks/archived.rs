@@ -22,6 +22,7 @@ use crate::{
     archive::{
         catalogue::Entry,
         name::{Section, slots_of_folder},
+        upload::Upload,
     },
     format::{Draft, Location, PIECE_ROWS, segment_path},
     index::Kind,
@@ -192,7 +193,8 @@ impl Blocks {
                 let bytes = codec::encode(full);
                 (Slot(full.block.number.0), (bytes.clone(), key.tag_over(PURPOSE, &bytes)))
             };
-            self.packs.put_in(Section::Blocks, &BTreeMap::from_iter(old.iter().map(tagged)))?;
+            let old = BTreeMap::from_iter(old.iter().map(tagged));
+            self.packs.secure(&Upload::of(Section::Blocks, &old))?;
             // Recent blocks may be old at the next try, and must then be put too.
             *uploaded = recent.is_empty().then_some(segment);
         }

@@ -3,7 +3,7 @@
 //! | its batch is | the chunk is |
 //! | --- | --- |
 //! | void | deleted |
-//! | clean and in the whole log | deleted: encoding the batch gives it back |
+//! | clean, and just read from the whole log | deleted: encoding the batch gives it back |
 //! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | parked, or not known to be ordered | copied to the newest segment; lanes' quotas and accounts' rooms bound these |
 
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Result,
-    archive::packs::Packs,
+    archive::{name::Section, packs::Packs, upload::Upload},
     blocks::Blocks,
     format::{Location, Manifest, Series},
     log::WholeLog,
@@ -41,7 +41,7 @@ impl Chunks {
         if !self.is_crowded() || rounds.fruitless >= self.index.lock().charges.len() {
             return Ok(false);
         }
-        let frees_some = self.evict_oldest(blocks, packs, reserve, |slot| log.can_encode(slot))?;
+        let frees_some = self.evict_oldest(blocks, packs, reserve, |slot| log.gives_back(slot))?;
         rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
         Ok(true)
     }
@@ -148,7 +148,7 @@ impl Chunks {
     fn spill(&self, chunks: &BTreeMap<Slot, Stored>, packs: &Packs) -> Result<()> {
         let (mut uploaded, slots) = (self.uploaded.lock(), Vec::from_iter(chunks.keys().copied()));
         if *uploaded != slots {
-            packs.put_spilled(chunks)?;
+            packs.secure(&Upload::of(Section::Spilled, chunks))?;
             *uploaded = slots;
         }
         Ok(())

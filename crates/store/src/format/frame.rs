@@ -9,6 +9,7 @@
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
+use tidelog_core::codec;
 
 use super::{VERSION, strip_checksum, version_of, with_checksum};
 use crate::{Error, Result, disk::Files};
@@ -128,6 +129,11 @@ impl Frame {
     /// What the frame holds, unless it is damaged or torn.
     pub fn value<T: DeserializeOwned>(&self) -> Option<T> {
         postcard::from_bytes(self.payload.as_ref()?).ok()
+    }
+
+    /// Whether the frame is intact, and has just the bytes of `value`.
+    pub fn holds(&self, value: &impl Serialize) -> bool {
+        self.payload.as_ref().is_some_and(|it| *it == codec::encode(value))
     }
 
     fn is_flawless(&self) -> bool {

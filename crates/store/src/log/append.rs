@@ -62,14 +62,14 @@ impl WholeLog {
         settings: Settings,
         packs: Arc<Packs>,
         losses: Arc<Losses>,
-    ) -> Result<()> {
+    ) -> Result<Self> {
         let log = Self::new(files, settings, packs, losses);
         Appender::recover(&log, Replay::Everything)?;
         for slot in log.start().0..log.len().0 {
             log.scrub(&mut (slot..slot + 1))?;
         }
         log.rows.local.sync()?;
-        log.tree.sync()
+        log.tree.sync().map(|()| log)
     }
 
     pub(super) fn write<T>(&self, work: impl FnOnce(&mut Appender) -> Result<T>) -> Result<T> {
@@ -357,6 +357,7 @@ impl Appender {
             }
             log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
             log.extent.lock().unreadable.remove(slot..slot + 1);
+            log.doubt_copy(slot..slot + 1);
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Copying a mirror's slots to its bucket while they are still on the disk (rule U9).
 //!
 //! So the bucket is only seconds behind the log, whatever the budget. Thinning later leaves out what
-//! the catalogue lists.
+//! the bucket gives back. A copy that the bucket loses is put again while the disk has the slot.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -14,16 +14,13 @@ use crate::{
         name::{Section, slots_of_folder},
         upload::STEPS_BETWEEN_COPIES,
     },
+    format::Draft,
 };
 
 /// About the most that one piece of maintenance holds in memory.
 const BYTES_AT_ONCE: u64 = 16_000_000;
 
 impl WholeLog {
-    pub(crate) fn copies_ahead(&self) -> bool {
-        self.settings.me.is_mirror() && self.packs.access.is_remote()
-    }
-
     /// The slot after the last that it has copied ahead, or else zero. It waits for nothing.
     pub(crate) fn copied_end(&self) -> Slot {
         if self.copies_ahead() { self.packs.catalogue.end(Section::Log) } else { Slot(0) }
@@ -32,25 +29,50 @@ impl WholeLog {
     /// Copies the next slots that the archive lacks if that is due, and says whether to call again
     /// at once.
     pub(crate) fn copy_ahead(&self) -> Result<bool> {
-        let mut copying = self.copying.lock();
-        copying.steps += 1;
-        if !self.copies_ahead() || copying.steps < STEPS_BETWEEN_COPIES {
+        let mut steps = self.steps_since_copy.lock();
+        *steps += 1;
+        if *steps < STEPS_BETWEEN_COPIES {
             return Ok(false);
         }
-        copying.steps = 0;
-        self.packs.catalogue.reconcile()?;
-        let (first, len) = (self.thinned_below().0, self.len().0);
-        copying.lost.remove(0..first);
-        let newest = self.copied_end().0.max(first)..len;
-        let slots = copying.lost.first().cloned().unwrap_or(newest);
-        let (archived, end, is_full) = self.local_slots(slots.start..slots.end.min(len))?;
-        if !archived.is_empty() {
-            self.put_tagged(&archived)?;
-        }
-        copying.lost.remove(slots.start..end);
-        let has_more = is_full || end == slots.end && end < len;
-        copying.steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
+        *steps = 0;
+        let has_more = self.copy_now()?;
+        *steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
         Ok(has_more)
+    }
+
+    /// Copies the first slots that the bucket lacks, and says whether there are more.
+    pub(super) fn copy_now(&self) -> Result<bool> {
+        if !self.copies_ahead() {
+            return Ok(false);
+        }
+        self.packs.catalogue.reconcile()?;
+        let len = self.len().0;
+        let newest = self.copied_end().max(self.thinned_below()).0.min(len)..len;
+        let mut uncopied = self.uncopied.lock();
+        // These get their turn anyway, and an earlier one would leave a gap behind the bucket's end.
+        uncopied.remove(newest.start..u64::MAX);
+        let doubted = uncopied.first().cloned();
+        drop(uncopied);
+        let slots = doubted.clone().unwrap_or(newest);
+        let (archived, end, is_full) = self.local_slots(slots.clone())?;
+        if !archived.is_empty() {
+            self.put_tagged(&archived, |upload| match doubted {
+                Some(_) => self.packs.secure(upload),
+                None => self.packs.put(upload),
+            })?;
+        }
+        self.uncopied.lock().remove(slots.start..end);
+        Ok(is_full || end == slots.end && doubted.is_some())
+    }
+
+    /// Copies these `slots` again, as far as the disk has them intact.
+    pub(crate) fn copy_again(&self, mut slots: Range<u64>) -> Result<()> {
+        while !slots.is_empty() {
+            let (archived, end, is_full) = self.local_slots(slots.clone())?;
+            self.put_tagged(&archived, |it| self.packs.secure(it))?;
+            slots.start = if is_full { end } else { end + 1 };
+        }
+        Ok(())
     }
 
     /// The first of `slots` as the archive is to have them, where they end, and whether they are
@@ -75,23 +97,32 @@ impl WholeLog {
         Ok((found, slots.end.max(slots.start), false))
     }
 
-    /// Those of a segment's `slots` that were not copied ahead. A repair takes the place of a bad copy.
-    pub(super) fn not_copied<'a>(
-        &self,
-        slots: &'a BTreeMap<Slot, Archived>,
-    ) -> Result<BTreeMap<Slot, &'a Archived>> {
-        let newest = slots.range(self.thinned_below()..).map(|(slot, _)| slot.0);
-        let span = newest.clone().next().unwrap_or(0)..newest.last().map_or(0, |last| last + 1);
-        let is_copied = self.copies_ahead() && !span.is_empty();
-        let copied = is_copied.then(|| self.packs.exact_slots(Section::Log, &span)).transpose()?;
-        let mut left = BTreeMap::new();
-        for (slot, archived) in slots {
-            let is_listed = copied.as_ref().is_some_and(|it| it.contains(&slot.0));
-            if !is_listed || self.local_row(*slot)?.is_none_or(|row| row.repaired) {
-                left.insert(*slot, archived);
-            }
+    /// Reads the bucket's copy of `slot` if the disk has that slot too. It says how many bytes that
+    /// took, or `None` if the bucket lacks the slot.
+    pub(crate) fn read_copy(&self, slot: Slot) -> Result<Option<u64>> {
+        let row = if slot < self.copied_end() { self.local_row(slot)? } else { None };
+        let Some(row) = row.filter(|it| self.is_local(&it.location)) else { return Ok(Some(0)) };
+        let Some(copy) = self.vouched_copy(slot, Some(&row))? else { return Ok(None) };
+        let lacks_batch = copy.is_bare() && row.repaired && !self.has_only_leaf(slot)?;
+        Ok((!lacks_batch).then(|| Draft::size_of(&copy)))
+    }
+
+    /// Reads the copy of the last of the slots that are `left`, has it put again if it is lost, and
+    /// says how many bytes that took.
+    pub(crate) fn scrub_copy(&self, left: &mut Range<u64>) -> Result<u64> {
+        if left.end == u64::MAX {
+            self.packs.forget_contents();
         }
-        Ok(left)
+        left.end = left.end.min(self.copied_end().min(self.len()).0);
+        let Some(slot) = left.next_back().filter(|it| *it >= self.thinned_below().0) else {
+            left.end = 0;
+            return Ok(0);
+        };
+        let bytes = self.read_copy(Slot(slot))?;
+        if bytes.is_none() {
+            self.doubt_copy(slot..slot + 1);
+        }
+        Ok(bytes.unwrap_or(0))
     }
 
     /// Has the slots copied again that this `folder` of the archive has lost, and the disk still has.
@@ -100,7 +131,7 @@ impl WholeLog {
         let all = all.start.max(first.0)..all.end.min(self.copied_end().min(self.len()).0);
         if !all.is_empty() {
             let held = self.packs.strike_missing(Section::Log, folder, first)?;
-            held.gaps(&all).for_each(|gap| _ = self.copying.lock().lost.insert(gap));
+            held.gaps(&all).for_each(|gap| self.doubt_copy(gap));
         }
         Ok(())
     }

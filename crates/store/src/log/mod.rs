@@ -36,14 +36,14 @@ pub use self::entry::{Held, Judged, LogEntry};
 pub(crate) use self::{entry::Archived, state::Closed};
 use self::{
     row::{Row, Rows},
-    state::{Adoption, Appender, Copying},
+    state::{Adoption, Appender},
     tree::{Edge, Tree},
 };
 use crate::{
     Result, Settings,
     archive::packs::Packs,
     disk::Files,
-    format::{Location, Origin},
+    format::{Location, Origin, Runs},
     index::{Index, Kind, Surroundings},
     losses::{Loss, Losses},
     writer::Writer,
@@ -97,7 +97,10 @@ pub struct WholeLog {
     /// number and the first slot of the next, so that it is not uploaded again.
     thinning: Mutex<Option<(u32, Slot)>>,
     adoption: Mutex<Adoption>,
-    copying: Mutex<Copying>,
+    /// How many steps have passed since slots were last copied ahead.
+    steps_since_copy: Mutex<u32>,
+    /// The slots on the disk whose copies the bucket may lack, although it has later ones.
+    uncopied: Mutex<Runs>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,
     /// Whether it is known that no shard keeps the batches of its bare entries.
@@ -124,7 +127,8 @@ impl WholeLog {
             writer: Writer::new(),
             thinning: Mutex::default(),
             adoption: Mutex::default(),
-            copying: Mutex::default(),
+            steps_since_copy: Mutex::default(),
+            uncopied: Mutex::default(),
             archive_end: OnceLock::new(),
             lacks_shards: AtomicBool::default(),
         }
@@ -199,6 +203,17 @@ impl WholeLog {
 
     fn is_listed(&self, slot: Slot) -> bool {
         self.losses.look(|lost| lost.slots.contains(&slot.0))
+    }
+
+    pub(crate) fn copies_ahead(&self) -> bool {
+        self.settings.me.is_mirror() && self.packs.access.is_remote()
+    }
+
+    /// Has these `slots` copied again, unless the bucket gives them back as the disk has them.
+    fn doubt_copy(&self, slots: Range<u64>) {
+        if self.copies_ahead() {
+            self.uncopied.lock().insert(slots);
+        }
     }
 
     fn damaged(&self, slot: Slot) -> Held {

@@ -256,4 +256,16 @@ impl WholeLog {
         let is_clean = |row: Row| Judged::of(&row.leaf, row.mended) == Judged::Clean;
         Ok(is_held && self.row(slot)?.is_some_and(is_clean))
     }
+
+    /// The same, but it reads the batch or its chunk to be sure (rule S12). What cannot be read
+    /// now does not count.
+    pub(crate) fn gives_back(&self, slot: Slot) -> Result<bool> {
+        if !self.can_encode(slot)? {
+            return Ok(false);
+        }
+        Ok(match self.needs_archive(slot) {
+            true => matches!(self.archived(slot), Ok(Some(_))),
+            false => matches!(self.read(slot), Ok(Some(Held::Whole(_)))),
+        })
+    }
 }

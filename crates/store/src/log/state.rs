@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::Slot;
 
 use super::{row::Row, tree::Edge};
-use crate::format::{Runs, Series};
+use crate::format::Series;
 
 /// The log as it was when its last segment began, or when it last adopted slots.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -22,15 +22,6 @@ pub(super) struct Appender {
     pub series: Series<Closed>,
     pub edge: Edge,
     pub rows: Vec<(u64, Row)>,
-}
-
-/// How far [copying ahead](super::copy_ahead) has come.
-#[derive(Default)]
-pub(super) struct Copying {
-    /// How many steps have passed since the last copy.
-    pub steps: u32,
-    /// The slots whose copies the archive has lost.
-    pub lost: Runs,
 }
 
 /// How far [adopting](super::adopt) has come.

@@ -1,7 +1,7 @@
 //! Keeping the whole log within its budget, by moving its oldest segment to the archive.
 //!
 //! The whole log's copy of a clean batch is the validator's share of it (rule H10), and a legacy slot
-//! rests on its signers (rule H11). So the segment is deleted only once the archive holds, for each slot, the batch or that
+//! rests on its signers (rule H11). So the segment is deleted only once the archive has given back, for each slot, the batch or that
 //! chunk. Of a mended batch, it is the chunk of the mended bytes (rule S3).
 
 use std::{collections::BTreeMap, io};
@@ -79,8 +79,9 @@ impl WholeLog {
 
     /// Puts the slots of `segment` in the archive, and returns the first slot of the next.
     fn upload(&self, segment: u32, archived: &BTreeMap<Slot, Archived>) -> Result<Slot> {
-        let left = self.not_copied(archived)?;
-        self.put_tagged(&left)?;
+        // A copy that fails has raised its alarm, and is tried again.
+        let keep_copying = || drop(self.copy_now());
+        self.put_tagged(archived, |it| self.packs.secure_in_turns(it, keep_copying))?;
         let thinned_below = self.audit(segment, archived)?;
         if self.files.has_damage(&segment_path(FOLDER, segment)) {
             // It may also have held the repairs of older slots, which the audit does not go back to.

@@ -4,7 +4,7 @@
 //! and chunks are [held against their header](crate::foreign) when a pack is fetched. A verdict cannot
 //! be, so the disk must know it, or it must have the tag of this validator's [key](crate::ArchiveKey).
 
-use std::{borrow::Borrow, collections::BTreeMap};
+use std::collections::BTreeMap;
 
 use tidelog_core::{Digest, Slot};
 
@@ -21,13 +21,16 @@ const MOST_CUTS: usize = 2;
 const WIDEST_UNCUT_STEP: u64 = 16;
 
 impl WholeLog {
-    /// Makes the slots durable in the archive. Each is followed by its tag, which older packs lack.
-    pub(super) fn put_tagged(&self, slots: &BTreeMap<Slot, impl Borrow<Archived>>) -> Result<()> {
+    /// Has `send` put the slots in the archive. Each is followed by its tag, which older packs lack.
+    pub(super) fn put_tagged(
+        &self,
+        slots: &BTreeMap<Slot, Archived>,
+        send: impl FnOnce(&Upload<(&Archived, Option<Digest>)>) -> Result<()>,
+    ) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
-        let tagged = slots.iter().map(|(slot, it)| (*slot, (it.borrow(), tag(it.borrow()))));
-        self.packs.put(&Upload {
+        send(&Upload {
             section: Section::Log,
-            values: &tagged.collect(),
+            values: &slots.iter().map(|(slot, it)| (*slot, (it, tag(it)))).collect(),
             repairs_end: self.repairs_end(),
             cuts: &cuts(slots.keys().copied()),
             leaf: |_| None,

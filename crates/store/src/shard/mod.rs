@@ -4,8 +4,9 @@
 //! that would repeat the whole index at every shard. The slots on the disk are [indexed](local) in
 //! memory, and the catalogue lists the others with their leaves.
 //!
-//! A shard owes nothing to anybody, since validators can rebuild each of its slots. So a slot that
-//! turns out damaged is simply no longer held, and [`ShardStore::losses`] rises.
+//! A slot that turns out damaged is no longer held, and [`ShardStore::losses`] rises, so that its
+//! coordinator has it fetched again. Only validators can rebuild it, so the archive is
+//! [scrubbed](crate::copy_scrub) while they run.
 
 mod local;
 mod remote;
@@ -25,12 +26,18 @@ use tidelog_core::{Leaf, Sizes, Slot, TopicSlot};
 use self::{local::Local, remote::Remote};
 use crate::{
     Archive, Disk, Error, Health, LogEntry, Opening, Result,
-    archive::{name::Section, packs::Packs, upload::STEPS_BETWEEN_COPIES},
+    archive::{
+        name::{PackPath, Section},
+        packs::Packs,
+        upload::STEPS_BETWEEN_COPIES,
+    },
+    copy_scrub::CopyScrub,
     disk::Files,
     foreign::own_frames,
     format::Location,
     losses::Losses,
     reserve::Reserve,
+    turns::AnyTime,
 };
 
 /// Everything that a shard keeps. All methods block, and any thread may call them. Readers wait for
@@ -45,6 +52,7 @@ pub struct ShardStore {
     /// there was no room to delete.
     uploaded: Mutex<Option<u32>>,
     copying: Mutex<Copying>,
+    scrub: Mutex<CopyScrub>,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
 }
@@ -83,6 +91,7 @@ impl ShardStore {
             reserve,
             uploaded,
             copying: Mutex::default(),
+            scrub: Mutex::default(),
             room,
         })
     }
@@ -186,11 +195,15 @@ impl ShardStore {
         self.room.store(self.files.room().unwrap_or(0), SeqCst);
         access.probe(self.local.is_crowded());
         let moved = Error::unless_of_archive(self.move_oldest(&mut uploaded));
-        let copied = Error::unless_of_archive(self.copy_ahead());
+        let copied = Error::unless_of_archive(self.copy_ahead(1));
         // Each of these tries may hang, and downloads must not wait for that.
         let retried = !self.local.is_crowded() && access.retry_unreadable_packs();
         let walked = Error::unless_of_archive(catalogue.walk_on());
         let looked = Error::unless_of_archive(self.remote.look().map(|()| false));
+        if !self.local.is_crowded() && access.is_readable() && catalogue.is_complete() {
+            let read = |_, left: &mut _| self.remote.scrub(left);
+            self.scrub.lock().step(&self.files, &mut AnyTime, &[Section::Log], read);
+        }
         // Whatever would have a validator search its stores has a shard list its folders anew.
         if let Some(search) = self.losses.search_wanted() {
             self.losses.searched(search);
@@ -203,15 +216,32 @@ impl ShardStore {
         Ok(moved? | copied? | retried | walked? | looked?)
     }
 
+    /// The slots of `leaves` that are on the disk, and whose listed copies the archive has lost.
+    pub(crate) fn lost_copies(&self, leaves: &[Leaf]) -> Result<Vec<Slot>> {
+        let mut listed = Vec::new();
+        // This comes first, since a read that finds damage takes more slots off the list.
+        for leaf in leaves.iter().filter(|it| !self.needs_archive(it.slot)) {
+            listed.extend(self.remote.lists(leaf)?.then_some(leaf.slot));
+        }
+        let if_lost = |slot| self.remote.read(slot).map(|it| it.is_none().then_some(slot));
+        listed.into_iter().filter_map(|slot| if_lost(slot).transpose()).collect()
+    }
+
+    /// Whether `file` is a damaged pack whose lost slots it has forgotten.
+    pub(crate) fn has_given_up(&self, file: &str) -> bool {
+        let path = file.strip_prefix("archive/").and_then(PackPath::parse);
+        path.is_some_and(|it| matches!(self.remote.relies_on(it), Ok(false)))
+    }
+
     fn copies_ahead(&self) -> bool {
         self.remote.packs.access.is_remote()
     }
 
-    /// Copies the slots of one segment that the archive lacks if that is due, and says whether to
-    /// call again at once.
-    fn copy_ahead(&self) -> Result<bool> {
+    /// Copies the slots of one segment that the archive lacks if that is due after so many more
+    /// `steps`, and says whether to call again at once.
+    fn copy_ahead(&self, steps: u32) -> Result<bool> {
         let (mut copying, losses) = (self.copying.lock(), self.remote.losses());
-        copying.steps += 1;
+        copying.steps = copying.steps.saturating_add(steps);
         if !self.copies_ahead() || copying.steps < STEPS_BETWEEN_COPIES {
             return Ok(false);
         }
@@ -224,7 +254,7 @@ impl ShardStore {
             }
         }
         if !entries.is_empty() {
-            self.remote.put(entries, &self.local.epoch_starts()?)?;
+            self.remote.put(entries, &self.local.epoch_starts()?, Packs::put)?;
         }
         let last = frames.last().map(|it| it.1).or(done);
         copying.done = (last, losses);
@@ -241,12 +271,11 @@ impl ShardStore {
         }
         let segment = self.reserve.lend_to(|| self.local.oldest_closed())?;
         if *uploaded != Some(segment) {
-            let mut entries = Vec::new();
-            for entry in self.local.entries_of(segment)? {
-                let is_copied = self.copies_ahead() && self.remote.lists(&entry.leaf)?;
-                entries.extend((!is_copied).then_some(entry));
-            }
-            self.remote.put(entries, &self.reserve.lend_to(|| self.local.epoch_starts())?)?;
+            let entries = self.local.entries_of(segment)?;
+            let cuts = self.reserve.lend_to(|| self.local.epoch_starts())?;
+            // A copy that fails has raised its alarm, and is tried again.
+            let keep_copying = || drop(self.copy_ahead(STEPS_BETWEEN_COPIES));
+            self.remote.put(entries, &cuts, |packs, it| packs.secure_in_turns(it, keep_copying))?;
             *uploaded = Some(segment);
         }
         self.reserve.lend_to(|| {

@@ -13,7 +13,7 @@ use crate::{
     ArchiveKey, LogEntry, Result,
     archive::{
         catalogue::{Entry, SlotSet},
-        name::{FOLDER_SLOTS, Section},
+        name::{FOLDER_SLOTS, PackPath, Section},
         packs::Packs,
         upload::Upload,
     },
@@ -61,20 +61,28 @@ impl Remote {
         *self.round.lock() = Round::default();
     }
 
-    /// Makes `entries` durable, and begins a new pack at each of the `cuts`.
-    pub fn put(&self, entries: Vec<LogEntry>, cuts: &[Slot]) -> Result<()> {
+    /// Has `send` put `entries` in the archive, with a new pack at each of the `cuts`.
+    pub fn put(
+        &self,
+        entries: Vec<LogEntry>,
+        cuts: &[Slot],
+        send: impl FnOnce(&Packs, &Upload<Tagged>) -> Result<()>,
+    ) -> Result<()> {
         let tagged = |entry: LogEntry| {
             let whole = Archived::Whole(entry);
             let tag = self.key.tag(&whole);
             (whole.leaf().slot, (whole, Some(tag)))
         };
-        self.packs.put(&Upload {
-            section: Section::Log,
-            values: &entries.into_iter().map(tagged).collect(),
-            repairs_end: Slot(0),
-            cuts,
-            leaf: |(archived, _): &Tagged| Some(archived.leaf()),
-        })
+        send(
+            &self.packs,
+            &Upload {
+                section: Section::Log,
+                values: &entries.into_iter().map(tagged).collect(),
+                repairs_end: Slot(0),
+                cuts,
+                leaf: |(archived, _): &Tagged| Some(archived.leaf()),
+            },
+        )
     }
 
     /// Whether the catalogue lists the slot of `leaf` with it.
@@ -128,6 +136,28 @@ impl Remote {
             }
         }
         Ok(found)
+    }
+
+    /// Reads the last packs that end within `left`, forgets the slots that they have lost, takes them
+    /// off its end, and says how many bytes that took.
+    pub fn scrub(&self, left: &mut Range<u64>) -> Result<u64> {
+        let entries = self.packs.take_last(Section::Log, left)?;
+        let bytes = entries.iter().map(|it| it.bytes).sum();
+        for entry in entries {
+            let listed = entry.leaves.len();
+            if self.packs.read_back(&entry)?.is_none()
+                && self.catalogue_what_is_left(entry)?.len() < listed
+            {
+                self.note_loss();
+            }
+        }
+        Ok(bytes)
+    }
+
+    /// Whether the catalogue counts on all that the damaged pack at `path` was put with.
+    pub fn relies_on(&self, path: PackPath) -> Result<bool> {
+        let entries = self.packs.catalogue.find(path.section, path.name.slots())?;
+        Ok(entries.iter().any(|it| it.path == path && it.is_exact()))
     }
 
     /// The leaves of the slots that the pack of `entry` holds. One that the walk has found is read

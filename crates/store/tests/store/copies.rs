@@ -38,7 +38,7 @@ fn copied(machine: &Machine, slots: Range<u64>) -> Vec<LogEntry> {
     slots.filter_map(|slot| copy.entry(Slot(slot), Some).unwrap()).collect()
 }
 
-fn proven(history: &History, numbers: Range<usize>) -> Vec<ProvenBlock> {
+pub fn proven(history: &History, numbers: Range<usize>) -> Vec<ProvenBlock> {
     let prove = |full: &_| {
         let (acks, attestations, mirrors) = Default::default();
         ProvenBlock { full: Clone::clone(full), acks, attestations, mirrors }

@@ -49,6 +49,7 @@ impl Machine {
                 refused,
                 refusals,
                 garbled: Mutex::default(),
+                after_put: Mutex::default(),
                 remote,
                 location: Mutex::default(),
                 calls,
@@ -151,6 +152,8 @@ pub fn produce(store: &Store, batch: &Dispersed, slot: u64) -> Option<Chunk> {
     })
 }
 
+type Event = Box<dyn FnOnce() + Send>;
+
 /// An archive that can be down, or full.
 pub struct FickleArchive {
     folder: FolderArchive,
@@ -160,6 +163,7 @@ pub struct FickleArchive {
     refused: Mutex<Vec<String>>,
     refusals: AtomicU64,
     garbled: Mutex<Vec<String>>,
+    after_put: Mutex<Option<(String, Event)>>,
     remote: AtomicBool,
     location: Mutex<String>,
     calls: AtomicU64,
@@ -191,6 +195,12 @@ impl FickleArchive {
         *self.garbled.lock().unwrap() = names.collect();
     }
 
+    /// Has `event` follow the next put of `path`.
+    pub fn after_put(&self, path: &str, event: impl FnOnce() + Send + 'static) {
+        let name = path.trim_start_matches("archive/").to_owned();
+        *self.after_put.lock().unwrap() = Some((name, Box::new(event)));
+    }
+
     /// How many reads it has refused.
     pub fn refusals(&self) -> u64 {
         self.refusals.load(Relaxed)
@@ -219,7 +229,10 @@ impl Archive for FickleArchive {
         if self.full.load(Relaxed) {
             return Err(io::ErrorKind::QuotaExceeded.into());
         }
-        self.reach()?.put(name, bytes)
+        self.reach()?.put(name, bytes)?;
+        let due = self.after_put.lock().unwrap().take_if(|it| it.0 == name);
+        due.into_iter().for_each(|(_, event)| event());
+        Ok(())
     }
 
     fn put_if_absent(&self, name: &str, bytes: Bytes) -> io::Result<()> {

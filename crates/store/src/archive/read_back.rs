@@ -1,0 +1,104 @@
+//! The one rule for giving up a copy: another has just been read back, byte for byte (rule S12).
+//!
+//! That a pack was put, or that the catalogue lists it, shows nothing. So thinning, eviction, old
+//! blocks, old pieces of an index and a shard's slots all call [`Packs::secure`] before they delete.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use serde::Serialize;
+use tidelog_core::{Digest, Slot};
+
+use super::{
+    catalogue::Entry,
+    name::Section,
+    packs::Packs,
+    upload::{ReadBack, Upload},
+};
+use crate::{
+    Result,
+    format::{Frame, Scan},
+};
+
+/// A slow log is copied in thousands of small packs for each segment. Other work gets a turn after
+/// so many.
+const PACKS_AT_ONCE: usize = 64;
+
+impl Packs {
+    /// Returns once the archive has given back each of the values, so that the caller may delete
+    /// its own copy. What no sound pack gives back is put first.
+    pub fn secure<T: Serialize>(&self, upload: &Upload<T>) -> Result<()> {
+        self.secure_in_turns(upload, || ())
+    }
+
+    /// The same, with a call of `meanwhile` now and then if there are many packs to read.
+    pub fn secure_in_turns<T: Serialize>(
+        &self,
+        upload: &Upload<T>,
+        meanwhile: impl Fn(),
+    ) -> Result<()> {
+        let Upload { section, values, leaf, .. } = *upload;
+        // An alarm that a reader has raised over one pack must not hold this up.
+        self.access.probe_reads();
+        let mut lacking = BTreeSet::from_iter(values.keys().copied());
+        let span = lacking.first().zip(lacking.last()).map(|(first, last)| first.0..last.next().0);
+        let entries = span.map(|it| self.catalogue.find(section, it)).transpose()?;
+        let mut reads = 0;
+        for entry in entries.unwrap_or_default() {
+            // A copy counts only if its entry would show its loss.
+            let is_exact = entry.is_exact();
+            let is_listed = |slot: &Slot| {
+                leaf(&values[slot]).map_or(is_exact, |leaf| entry.leaves.contains(&leaf))
+            };
+            let listed = entry.slots.iter().filter(|it| lacking.contains(it));
+            let listed = BTreeSet::from_iter(listed.filter(is_listed));
+            if listed.is_empty() {
+                continue;
+            }
+            let frames = match self.read_back(&entry) {
+                Err(_) if self.access.fails_alone(&entry.path.to_string()) => None,
+                outcome => outcome?,
+            };
+            for frame in frames.unwrap_or_default() {
+                let slot = frame.value().filter(|slot| listed.contains(slot));
+                if let Some(slot) = slot.filter(|slot| frame.holds(&(slot, &values[slot]))) {
+                    lacking.remove(&slot);
+                }
+            }
+            reads += 1;
+            if reads % PACKS_AT_ONCE == 0 {
+                meanwhile();
+            }
+        }
+        self.put_some(upload, |slot| lacking.contains(slot), ReadBack::All)
+    }
+
+    /// The frames of a pack, unless it is gone, damaged or passed over. It asks no cache.
+    pub fn read_back(&self, entry: &Entry) -> Result<Option<Vec<Frame>>> {
+        let path = entry.path.to_string();
+        let Some(file) = self.access.get_unless_passed_over(&path)? else {
+            self.forget_pack(entry.path);
+            return Ok(None);
+        };
+        let scan = Scan::new(&path, &file)?;
+        let slots = BTreeSet::<Slot>::from_iter(scan.frames.iter().filter_map(Frame::value));
+        let is_sound = !scan.is_damaged()
+            && entry.hash.is_none_or(|hash| hash == Digest::of(&file))
+            && entry.slots.iter().all(|slot| slots.contains(&slot));
+        if !is_sound {
+            self.forget_pack(entry.path);
+        }
+        Ok(is_sound.then_some(scan.frames))
+    }
+
+    /// The last packs of `section` that end within `left`. They are taken off its end.
+    pub fn take_last(&self, section: Section, left: &mut Range<u64>) -> Result<Vec<Entry>> {
+        let end = Slot(std::mem::take(&mut left.end));
+        let Some(last) = self.catalogue.last_below(section, end)?.pop() else {
+            return Ok(Vec::new());
+        };
+        left.end = last.name().last.0;
+        let mut entries = self.catalogue.find(section, left.end..left.end + 1)?;
+        entries.retain(|it| it.name().last.0 == left.end);
+        Ok(entries)
+    }
+}
