@@ -108,7 +108,7 @@ def copied_disk(world, node):
 
     def says_so():
         status = world.status(node)
-        return status and status["state"] != "voting" and "--moved" in status["detail"]
+        return status and status["state"] != "voting" and "is a copy" in status["detail"]
 
     put_back(world, node)
     with world.cut_off(node):

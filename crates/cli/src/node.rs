@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use tidelog_core::Protocol;
 use tidelog_node::{Config, Hooks, ordering, take_word};
 
 use crate::daemon::Daemon;
@@ -42,6 +43,14 @@ pub fn run(args: Args) -> Result<()> {
 
 fn note_moved(path: &Path) -> Result<()> {
     let config = Config::load(path)?.of_validator()?;
+    // Opening the stores would lock the earlier release out (rule H16).
+    ensure!(
+        config.cluster().charter().terms().protocol >= Protocol::CURRENT,
+        "nothing here shows that this cluster has been cut over, and the earlier release could not \
+         run on this folder afterwards\n\
+         remedy: run this command with the earlier release. If the cut-over is done, first run \
+         `tidelog charter update` on this validator's cluster file"
+    );
     let disk = open_stopped(&config, path, true)?;
     let (archive, data) = (config.archive(disk.clone())?, config.data().display());
     let tell_witness =

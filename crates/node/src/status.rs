@@ -35,8 +35,8 @@ const AWAITS_WITNESS: &str = "it waits for its witness: mend that. If only a buc
 const LACKS_GENESIS: &str = "if this cluster has never run, its data folder lacks the genesis record: \
                              stop it, and replace that folder's content with the founding's `data`";
 const UNVOUCHED: &str = "its folder is a copy, or its witness has lost its note or is not mounted";
-const SAY_MOVED: &str =
-    "if this disk is no backup, stop this node and run `tidelog node --config FILE --moved`";
+/// No message names the command that skips a recovery, since on a backup that can fork the log.
+const UNVOUCHED_PAGE: &str = "see \"If it cannot recover\" in docs/runbooks/replacing-a-disk.md";
 
 #[derive(Clone, Copy)]
 pub(crate) enum ReloadOutcome {
@@ -567,10 +567,10 @@ fn describe_ordering(
     } else if let Some(peer) = awaited {
         details.push(format!(
             "its first start with a witness needs validator {peer}, which is away or doubts its disk: \
-             mend that, or {SAY_MOVED}"
+             mend that, or {UNVOUCHED_PAGE}"
         ));
     } else if summary.is_only_a_copy {
-        details.push(format!("{UNVOUCHED}: {SAY_MOVED}"));
+        details.push(format!("{UNVOUCHED}, so it recovers: {UNVOUCHED_PAGE}"));
     } else if summary.state == (VotingState::Recovering { horizon: None }) && status.block == 0 {
         details.push(LACKS_GENESIS.into());
     }

@@ -111,6 +111,8 @@ pub(crate) struct BookmarkFile {
     findings: FindingsFile,
     /// How many losses the list is known to have on the disk.
     saved_losses: u64,
+    /// Whether the last try has left some finding with no trace on the disk.
+    pub would_forget: bool,
 }
 
 impl BookmarkFile {
@@ -130,7 +132,16 @@ impl BookmarkFile {
         let saved_losses = losses.look(|lost| lost.count);
         let read = Findings { losses: saved_losses, owed: saved.owed_sum() };
         let (files, findings) = (files.clone(), FindingsFile::open(files, read, losses)?);
-        Ok(Self { files, wanted, saved, is_sure, steps_since_write: 0, findings, saved_losses })
+        Ok(Self {
+            files,
+            wanted,
+            saved,
+            is_sure,
+            steps_since_write: 0,
+            findings,
+            saved_losses,
+            would_forget: false,
+        })
     }
 
     /// Has the next step write the file anew, unless a start would get what was saved.
@@ -156,7 +167,9 @@ impl BookmarkFile {
         }
         let is_durable = count == self.saved_losses && !self.wanted.owes_more_than(&self.saved);
         let findings = Findings { losses: count, owed: self.saved.owed_sum() };
-        outcome.and(self.findings.keep(is_durable.then_some(findings), reserve))
+        let named = self.findings.keep(is_durable.then_some(findings), reserve);
+        self.would_forget = !is_durable && named.is_err();
+        outcome.and(named)
     }
 
     fn write_if_due(&mut self, reserve: &Reserve) -> Result<()> {

@@ -44,7 +44,8 @@ impl Owner {
         if named.is_none() && journal.is_some() {
             files.report_damage(PATH);
         }
-        if named.is_none() || files.has_damage(PATH) {
+        // While an earlier release may still run on this folder, only `renew` locks it out.
+        if (named.is_none() || files.has_damage(PATH)) && !upgrade::is_due(files)? {
             note::write(files, PATH, &self)?;
         }
         Ok(())

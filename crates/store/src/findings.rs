@@ -10,6 +10,8 @@
 //! | `findings-COUNT-SUM` | The list has had so many losses, and what the bookmark owes has this checksum. |
 //! | `findings-COUNT-SUM-SUM` | The same while the bookmark is being replaced, so that a crash costs no search. |
 //! | `findings-unsaved` | Something was found that could not be written down. |
+//!
+//! If the disk takes not even that, a validator tells its [witness](crate::Lineage).
 
 use std::collections::BTreeSet;
 

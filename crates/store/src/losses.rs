@@ -11,7 +11,10 @@
 //! Damage seldom comes alone, and whoever met it has read only a part. So every new loss also asks
 //! the [scrub](crate::scrub) to search the disk and the packs nearby, and the validator is not sound until that is done.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -126,6 +129,8 @@ pub(crate) struct Losses {
     known: Mutex<Known>,
     /// What the file says, unless that is in doubt. The lock is held while it is written.
     saved: Mutex<Option<Lost>>,
+    /// Whether the file is known to ask for a search.
+    has_saved_search: AtomicBool,
 }
 
 struct Known {
@@ -150,7 +155,8 @@ impl Losses {
         damaged.for_each(|path| files.report_damage(path));
         let chunk_losses = lost.chunks.is_some().into();
         let known = Known { chunk_losses, news: 0, lost };
-        let losses = Self { files: files.clone(), known: known.into(), saved: Mutex::default() };
+        let (saved, has_saved_search) = Default::default();
+        let losses = Self { files: files.clone(), known: known.into(), saved, has_saved_search };
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
         losses.save()?;
         Ok(losses)
@@ -245,7 +251,9 @@ impl Losses {
         let lost = self.look(Lost::clone);
         if saved.as_ref() != Some(&lost) {
             *saved = None;
+            self.has_saved_search.fetch_and(lost.unknown, SeqCst);
             note::write(&self.files, PATH, &lost)?;
+            self.has_saved_search.store(lost.unknown, SeqCst);
             *saved = Some(lost);
         }
         Ok(())
@@ -254,6 +262,11 @@ impl Losses {
     /// Whether every loss is on the disk, as it must be before a file is deleted. Other changes may lack room.
     pub fn are_durable(&self) -> bool {
         self.save().is_ok() || self.known.lock().news == 0
+    }
+
+    /// Whether a start would not know that a search is wanted. It waits for no disk.
+    pub fn has_unsaved_search(&self) -> bool {
+        self.look(|lost| lost.unknown) && !self.has_saved_search.load(SeqCst)
     }
 
     /// Whether its file is what was saved, or is in doubt anyway.

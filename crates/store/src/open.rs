@@ -61,6 +61,7 @@ impl Store {
             scrub: Mutex::default(),
             copy_scrub: Mutex::default(),
             bookmark_file: bookmark_file.into(),
+            would_forget: AtomicBool::default(),
             is_in_first_pass: true.into(),
             scrub_failure: Mutex::default(),
             watch: Watch::default(),

@@ -22,7 +22,7 @@ use crate::{
     disk::Files,
     evidence::{Accused, Evidence},
     holdings::Holdings,
-    losses::{Losses, Lost},
+    losses::{Loss, Losses, Lost},
     reserve::Reserve,
     safety::{Safety, sums},
     scrub::{Scrub, owe_failed_reads},
@@ -46,6 +46,8 @@ pub struct Store {
     pub(crate) scrub: Mutex<Scrub>,
     pub(crate) copy_scrub: Mutex<CopyScrub>,
     pub(crate) bookmark_file: Mutex<BookmarkFile>,
+    /// What that file last said, since its lock is held while it is written.
+    pub(crate) would_forget: AtomicBool,
     /// What the scrub last said, since `status` must not wait for its step.
     pub(crate) is_in_first_pass: AtomicBool,
     /// Why the scrub has failed to read something, until it has read that.
@@ -99,7 +101,22 @@ impl Store {
     /// Writes down the losses and the failed reads that are new. It does not wait for the scrub.
     pub(crate) fn keep_findings(&self, file: &mut BookmarkFile) -> Result<()> {
         owe_failed_reads(&mut file.wanted, self.holdings());
-        file.keep(&self.losses, &self.reserve)
+        let outcome = file.keep(&self.losses, &self.reserve);
+        self.would_forget.store(file.would_forget, SeqCst);
+        outcome
+    }
+
+    /// Whether it has found damage that a start would not know of, since the disk takes no write.
+    /// Something off the disk must then remember it. This waits for no disk.
+    pub fn has_unsaved_findings(&self) -> bool {
+        self.losses.has_unsaved_search() || self.would_forget.load(SeqCst)
+    }
+
+    /// Has all stores and the whole archive searched, durably, since an earlier process had
+    /// [unsaved findings](Self::has_unsaved_findings).
+    pub fn search_everything(&self) -> Result<()> {
+        self.losses.add(Loss::ANY_PACK);
+        self.losses.save()
     }
 
     pub(crate) fn stored_bytes(&self) -> u64 {

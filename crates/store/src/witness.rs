@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidelog_core::{Digest, codec};
 
 use crate::{
-    Archive, ArchiveKey, NoteTrouble, Owner, Store,
+    Archive, ArchiveKey, FileId, NoteTrouble, Owner, Store,
     disk::if_present,
     durable,
     safety::journal::{Site, Witnessed},
@@ -74,6 +74,13 @@ pub struct Lineage {
     pub has_gap: bool,
     /// Whether it has had a note, so that a missing one may have been the newest.
     pub has_had_note: bool,
+    /// Whether its files were made in another folder with the same path, as on another machine. No
+    /// link can lead to that one, and it may still vouch for the disk there.
+    #[serde(skip)]
+    pub has_twin: bool,
+    /// Whether the validator has found damage that its disk could not write down (rule S5).
+    #[serde(skip)]
+    pub has_unsaved_findings: bool,
 }
 
 impl Lineage {
@@ -97,6 +104,15 @@ struct StoredLineage {
     /// Where it was written, with all links resolved.
     place: Site,
     lineage: Lineage,
+}
+
+/// What follows a [`StoredLineage`], except in those of release 0.4.0.
+#[derive(Default, Serialize, Deserialize)]
+struct Appendix {
+    /// The folder that it was written to.
+    folder: Option<FileId>,
+    has_twin: bool,
+    has_unsaved_findings: bool,
 }
 
 /// Each has the notes that were last read or written there.
@@ -238,21 +254,35 @@ impl Witness {
                 .map_err(|cause| naming(folder, cause))?
                 .map(Bytes::from),
         };
-        let Some(StoredLineage { place, mut lineage, .. }) = self.stored_lineage() else {
+        let Some((StoredLineage { place, lineage, .. }, appendix)) = self.stored_lineage() else {
             return Ok(None);
         };
+        let Appendix { folder, has_twin, has_unsaved_findings } = appendix;
+        let mut lineage = Lineage { has_twin, has_unsaved_findings, ..lineage };
         if place != self.resolved_site()? {
             lineage.gone.clear();
         }
+        // From any other copy a link leads to the original, and a retired original vouches for nothing.
+        lineage.has_twin |= lineage.site == Some(self.site())
+            && lineage.successor.is_none()
+            && folder.zip(self.folder_id()?).is_some_and(|(was, is)| !was.is_same_file(is));
         Ok(Some(lineage))
+    }
+
+    /// Whether the lineage that was last read could be copied to another folder unnoticed.
+    pub fn is_untied(&self) -> bool {
+        let is_folder = matches!(self.place, Place::Folder(..));
+        is_folder && self.stored_lineage().is_some_and(|(_, it)| it.folder.is_none())
     }
 
     /// Replaces its lineage, durably. That and the note must have been read, and again after any error.
     pub fn write_lineage(&mut self, lineage: &Lineage) -> io::Result<()> {
-        let writes = self.stored_lineage().map_or(0, |it| it.writes) + 1;
+        let writes = self.stored_lineage().map_or(0, |it| it.0.writes) + 1;
         let (tag, place) = (LINEAGE_TAG.into(), self.resolved_site()?);
         let stored = StoredLineage { tag, writes, place, lineage: lineage.clone() };
-        let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&stored)));
+        let Lineage { has_twin, has_unsaved_findings, .. } = *lineage;
+        let appendix = Appendix { folder: self.folder_id()?, has_twin, has_unsaved_findings };
+        let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&(stored, appendix))));
         match &self.place {
             Place::Archive(archive, _) => archive
                 .replace(&name, self.lineage.as_ref(), bytes.clone())?
@@ -272,8 +302,16 @@ impl Witness {
         Ok(Site::Folder(folder.to_string_lossy().into_owned()))
     }
 
-    fn stored_lineage(&self) -> Option<StoredLineage> {
-        self.decode(self.lineage.as_ref()?).filter(|it: &StoredLineage| it.tag == LINEAGE_TAG)
+    fn folder_id(&self) -> io::Result<Option<FileId>> {
+        let Place::Folder(folder, _) = &self.place else { return Ok(None) };
+        Ok(Some(FileId::of(&fs::metadata(folder).map_err(|cause| naming(folder, cause))?)))
+    }
+
+    fn stored_lineage(&self) -> Option<(StoredLineage, Appendix)> {
+        let bytes = self.lineage.as_ref()?;
+        let stored =
+            self.decode(bytes).or_else(|| Some((self.decode(bytes)?, Appendix::default())));
+        stored.filter(|it: &(StoredLineage, _)| it.0.tag == LINEAGE_TAG)
     }
 
     fn lineage_name(&self) -> String {
@@ -394,6 +432,37 @@ mod tests {
         assert_eq!(witness.read::<u64>().unwrap(), [7]);
         witness.write(&8_u64).unwrap();
         assert_eq!(witness.read::<u64>().unwrap(), [8]);
+    }
+
+    #[test]
+    fn a_lineage_of_0_4_0_is_read_and_then_tied_to_its_folder() {
+        let (root, cluster) = (tempfile::tempdir().unwrap(), Digest::ZERO);
+        let (folder, original) = (root.path().join("notes"), root.path().join("original"));
+        let (owner, key) =
+            (Owner { cluster, node: NodeId(0) }, ArchiveKey::derive(&[1; 32], cluster));
+        let mut witness = Witness::in_folder(folder.clone(), owner, key);
+        let (name, tag, place) = (witness.lineage_name(), LINEAGE_TAG.into(), witness.site());
+        let lineage = Lineage { site: Some(witness.site()), ..Lineage::default() };
+        let stored = StoredLineage { tag, writes: 1, place, lineage: lineage.clone() };
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join(&name), witness.encode(&stored)).unwrap();
+        witness.read::<u64>().unwrap();
+        assert!(witness.read_lineage().unwrap() == Some(lineage.clone()) && witness.is_untied());
+        witness.write_lineage(&lineage).unwrap();
+        assert!(witness.read_lineage().unwrap() == Some(lineage) && !witness.is_untied());
+
+        // A time of birth is no finer than a tick of the kernel.
+        let birth = |it: &Path| FileId::of(&it.metadata().unwrap());
+        fs::rename(&folder, &original).unwrap();
+        while fs::create_dir(&folder)
+            .map(|()| birth(&folder))
+            .unwrap()
+            .is_same_file(birth(&original))
+        {
+            fs::remove_dir(&folder).unwrap();
+        }
+        fs::copy(original.join(&name), folder.join(&name)).unwrap();
+        assert!(witness.read_lineage().unwrap().unwrap().has_twin);
     }
 
     #[test]

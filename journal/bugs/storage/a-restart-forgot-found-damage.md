@@ -49,7 +49,8 @@ takes the empty file away together with the record. Such damage is then like dam
 for which the guarantees count the validator among the f until the scrub comes to it.
 
 The proof needs the witness and the peers to be out of reach. While one of them answers, a rule could
-leave a word there, and none does. [The review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) says why that allows no new loss.
+leave a word there, and none did. [The review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) says why that allowed no new loss, and
+[a later fix](witness-was-not-told-of-damage.md) tells the witness.
 
 ## Tests
 

@@ -19,8 +19,8 @@ use super::table::Row;
 const BARRIER_TIME: Duration = Duration::from_secs(10);
 
 const TOO_MANY_RECOVER: &str = "too many are recovering at once. If this cluster has never run, give each \
-    the `data` folder of its founding, which holds the genesis record. If their newest folders were \
-    copied, or their witnesses are lost, run `tidelog node --config FILE --moved` on each. Otherwise see \
+    the `data` folder of its founding, which holds the genesis record. If their folders were \
+    copied, or their witnesses are lost, see \"If it cannot recover\" in docs/runbooks/replacing-a-disk.md. Otherwise see \
     \"When more than f are lost\" in docs/runbooks/more-than-f-lost.md";
 
 /// Judges `rows`. `others` are the validators that `client` may ask, and that have no row.

@@ -144,7 +144,7 @@ fn one_is_put_back(has_witnesses: bool, how: Restore) {
     match (has_witnesses, how) {
         // It needs no peer to find out.
         (true, _) => until_recovering(&cluster, 3),
-        (false, Restore::ByCp) => until("it says so", || cluster.detail(3).contains("--moved")),
+        (false, Restore::ByCp) => until("it says so", || cluster.detail(3).contains("is a copy")),
         (false, Restore::InPlace) => {}
     }
     (0..3).for_each(|node| cluster.start(node));
@@ -301,7 +301,9 @@ fn assert_waits_for_the_operators(cluster: &mut Cluster, log: Vec<String>) {
     ALL.into_iter().for_each(|node| cluster.start(node));
     for node in ALL {
         until_recovering(cluster, node);
-        assert!(cluster.detail(node).contains("tidelog node --config FILE --moved"));
+        let said = cluster.detail(node);
+        assert!(said.contains("\"If it cannot recover\" in docs/runbooks/replacing-a-disk.md"));
+        assert!(!(said + &cluster.logged(node)).contains("--moved"));
     }
     assert!(
         cluster.refusal(&["node", "--config", &config(0), "--moved"]).contains("another process")

@@ -23,12 +23,17 @@ pub struct Gate {
     /// The counter of the last stamp that was written since the witness was read.
     covered: Option<u64>,
     gone: BTreeSet<Site>,
+    /// Whether the lineage says that there are unsaved findings, if that is known.
+    told: Option<bool>,
+    /// Whether the store has heard what the lineages said of an earlier process's.
+    has_passed_on: bool,
 }
 
 impl Gate {
     /// It must be [consulted](Self::consult) before it covers anything, and again after any error.
     pub fn new(witness: Witness, surroundings: Surroundings) -> Self {
-        Self { witness, surroundings, succession: None, covered: None, gone: BTreeSet::new() }
+        let (succession, covered, gone, has_passed_on) = Default::default();
+        Self { witness, surroundings, succession, covered, gone, told: Some(false), has_passed_on }
     }
 
     /// Where the witness is.
@@ -46,6 +51,14 @@ impl Gate {
     pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
         (self.succession, self.covered) = (None, None);
         let all = Succession::trace(&mut self.witness, store, &self.surroundings)?;
+        if all.has_unsaved_findings() && !self.has_passed_on {
+            tracing::warn!(
+                "damage was found while the disk took no write, so all stores are searched"
+            );
+            store.search_everything().map_err(io::Error::other)?;
+        }
+        self.has_passed_on = true;
+        self.told = self.told.filter(|_| !all.has_unsaved_findings());
         let is_lost = match store.witnessed() {
             Some(known) => !self.vouches_for(&known, &all),
             None => all.has_gap(),
@@ -54,6 +67,20 @@ impl Gate {
         let stamps = all.notes.iter().map(|it| disowned(store, *it)).collect();
         self.succession = Some(all);
         Ok(Testimony { stamps, is_lost, for_a_copy, needs_all_peers: false })
+    }
+
+    /// Has the lineage say whether `store` has found damage that its disk could not write down, so
+    /// that no restart forgets it (rule S5). It calls the witness only for a change.
+    pub fn keep_findings(&mut self, store: &Store) -> io::Result<()> {
+        let has_unsaved_findings = store.has_unsaved_findings();
+        if self.has_passed_on && self.told != Some(has_unsaved_findings) {
+            self.told = None;
+            if let Some(lineage) = self.witness.read_lineage()? {
+                self.witness.write_lineage(&Lineage { has_unsaved_findings, ..lineage })?;
+                self.told = Some(has_unsaved_findings);
+            }
+        }
+        Ok(())
     }
 
     /// Whether this witness, or the one that a journal names, has come as far as is `known` there.
@@ -88,6 +115,7 @@ impl Gate {
                 lineage.former.insert(site);
             }
             Appointment::Gone(site) => {
+                lineage.has_twin &= site != self.site();
                 lineage.gone.insert(site);
                 lineage.has_gap = true;
             }
@@ -95,14 +123,17 @@ impl Gate {
         self.witness.write_lineage(&lineage)
     }
 
-    /// Fails if the journal of `store` names this witness, and that has neither a note nor a
-    /// lineage. Its files may be on a volume that is not mounted, or on the machine that the disk
-    /// has come from.
-    pub(super) fn require_not_emptied(&mut self, store: &Store) -> io::Result<()> {
-        let is_emptied = store.witnessed().is_some_and(|it| it.site == self.site())
-            && self.witness.read::<WitnessStamp>()?.is_empty()
-            && self.witness.read_lineage()?.is_none();
-        if is_emptied { Err(Obstacle::Emptied(self.site()).error(None)) } else { Ok(()) }
+    /// Fails if this witness's files may also be on the machine that the disk has come from, or only
+    /// there, or on a volume that is not mounted. That is so if they are a copy, or if the journal
+    /// of `store` names this witness, and that has neither a note nor a lineage.
+    pub(super) fn require_none_left_behind(&mut self, store: &Store) -> io::Result<()> {
+        let has_no_note = self.witness.read::<WitnessStamp>()?.is_empty();
+        let is_named = store.witnessed().is_some_and(|it| it.site == self.site());
+        match self.witness.read_lineage()? {
+            None if is_named && has_no_note => Err(Obstacle::Emptied(self.site()).error(None)),
+            Some(lineage) if lineage.has_twin => Err(Obstacle::Twin(self.site()).error(None)),
+            _ => Ok(()),
+        }
     }
 
     /// Takes the operator's word that `store` is the newest disk, and has `commit` make this its witness.
@@ -153,6 +184,8 @@ impl Gate {
         }
         let unread = || io::Error::other("it has not been read");
         let all = self.succession.take().ok_or_else(unread).map_err(Error::Witness)?;
+        // The new lineage says nothing of findings.
+        self.told = self.told.filter(|told| !told);
         self.gone = all.complete(&mut self.witness, note).map_err(Error::Witness)?;
         self.covered = Some(stamp.counter);
         if store.witnessed().is_none_or(|it| it.site != self.site()) {

@@ -110,6 +110,12 @@ impl Keeper {
         }
     }
 
+    /// See [`Gate::keep_findings`]. Returns whether that has worked.
+    pub(super) fn keep_findings(&self) -> bool {
+        let store = self.store.upgrade();
+        store.is_none_or(|store| self.state.lock().gate.keep_findings(&store).is_ok())
+    }
+
     fn read(&self, state: &mut State, store: &Store) -> io::Result<Testimony> {
         self.sites.prepare(self.folder.as_ref(), store)?;
         let mut testimony = state.gate.consult(store)?;

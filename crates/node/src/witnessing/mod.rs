@@ -17,7 +17,7 @@ mod trailing;
 mod words;
 
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 use tidelog_protocol::Testimony;
@@ -34,7 +34,7 @@ use self::place::{Folder, HANGS_AFTER};
 use self::sites::Sites;
 pub use self::succession::{Appointment, Surroundings};
 use self::trail::Trail;
-use self::trailing::{INTERVAL, Note, stops_within};
+use self::trailing::{INTERVAL, LOOK_EVERY, Note, stops_within};
 pub use self::words::{appoint, appoint_founders, check_witness, take_word};
 use crate::status::StatusBoard;
 use crate::{Config, Error};
@@ -113,9 +113,18 @@ impl Witnessing {
         }
         witnessing.keeper = Some(keeper.clone());
         witnessing.spawn(move |stopped| {
-            keeper.consult();
-            while !stops_within(&stopped, INTERVAL) {
-                keeper.consult();
+            let mut next_reading = Instant::now();
+            loop {
+                if Instant::now() >= next_reading {
+                    keeper.consult();
+                    next_reading = Instant::now() + INTERVAL;
+                }
+                // A witness that fails has raised its own alarm, or will at the next vote.
+                let pause = if keeper.keep_findings() { LOOK_EVERY } else { INTERVAL };
+                if stops_within(&stopped, pause) {
+                    keeper.keep_findings();
+                    return;
+                }
             }
         })?;
         Ok(witnessing)

@@ -69,6 +69,13 @@ pub(super) enum Obstacle {
          '{0}'`, and restart this validator if that place hangs. {LATER}"
     )]
     OutOfReach(Site),
+    #[error(
+        "the files of its witness, {0}, were copied or moved there from another folder with that path, as \
+         on another machine, where they might still vouch for an old disk. Delete this validator's files \
+         in the original folder, or make sure that it is destroyed. Then run `tidelog witness --config \
+         FILE --gone '{0}'`"
+    )]
+    Twin(Site),
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -132,6 +139,12 @@ impl Succession {
         let (is_rehearsal, (former, passed_over)) = (around.is_rehearsal, Default::default());
         let mut all = Self { stamps, notes, stored, lineage, former, passed_over, is_rehearsal };
         all.follow_links(&site, listed, store, around)?;
+
+        let former = all.former.iter().map(|it| (it.witness.site(), &it.lineage));
+        let twin = former.chain([(site.clone(), &all.lineage)]).find(|(_, it)| it.has_twin);
+        if let Some((site, _)) = twin.filter(|_| !is_rehearsal) {
+            return Err(Obstacle::Twin(site).error(None));
+        }
 
         if is_new && !is_rehearsal && !all.lineage.gone.contains(&site) {
             // Whatever it led to is lost, so the other witnesses may not be all.
@@ -213,6 +226,15 @@ impl Succession {
         all.any(|(lineage, stamps)| lineage.has_gap || lineage.has_had_note && stamps.is_empty())
     }
 
+    /// Whether any of the witnesses knows of damage that the disk could not write down.
+    pub fn has_unsaved_findings(&self) -> bool {
+        self.former
+            .iter()
+            .map(|it| &it.lineage)
+            .chain([&self.lineage])
+            .any(|it| it.has_unsaved_findings)
+    }
+
     /// Retires all former witnesses, and gives the `present` one its first `stamp` of this start.
     /// Returns the witnesses that are gone.
     ///
@@ -270,7 +292,7 @@ impl Succession {
     }
 
     fn store(&mut self, present: &mut Witness, lineage: Lineage) -> io::Result<()> {
-        if self.stored.as_ref() != Some(&lineage) {
+        if self.stored.as_ref() != Some(&lineage) || present.is_untied() {
             present.write_lineage(&lineage)?;
             self.stored = Some(lineage);
         }

@@ -20,7 +20,7 @@ pub(super) const INTERVAL: Duration = Duration::from_secs(1);
 /// Some buckets take only one write a second to an object, so a note keeps a little below that.
 const SLACK: Duration = Duration::from_millis(100);
 /// How soon the first stamp after a start or a quiet time is noticed.
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+pub(super) const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 pub(super) enum Note {
     Trail(Trail),

@@ -82,7 +82,7 @@ pub fn take_word(
     let mut gate = Gate::new(sites.present(folder.as_ref()), sites.surroundings());
     // The word is about the disk alone, and does not say that a witness is gone.
     if !sites.is_rehearsal {
-        gate.require_not_emptied(store).map_err(unusable)?;
+        gate.require_none_left_behind(store).map_err(unusable)?;
     }
     Ok(gate.take_word(store, last, commit)?)
 }

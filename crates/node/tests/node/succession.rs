@@ -16,7 +16,8 @@ use tidelog_core::{BlockNumber, Digest, NodeId, Thresholds, ValidatorId};
 use tidelog_node::{Appointment, Gate, Surroundings};
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::{
-    Archive, ArchiveKey, Commit, FolderArchive, MemoryDisk, Owner, Settings, Site, Store, Witness,
+    Archive, ArchiveKey, Commit, FolderArchive, Maintenance, MemoryDisk, Owner, Settings, Site,
+    Store, Witness,
 };
 
 /// The objects of every place that has been a witness, or is about to be.
@@ -254,4 +255,44 @@ fn an_old_copy_of_a_witness_retires_one_in_a_place_that_was_once_declared_gone()
     history.run_at(2);
     history.disk = backup;
     history.run_at(0);
+}
+
+#[test]
+fn damage_that_is_found_while_the_disk_takes_no_write_is_remembered_by_the_witness() {
+    for (recovers, next_place) in [(false, 0), (false, 1), (true, 0)] {
+        let mut history = History::new(0);
+        let files = history.disk.files.clone();
+        let start = |history: &History| {
+            let archive = Arc::new(FolderArchive::new(files.clone()));
+            let (store, _) = Store::open(files.clone(), archive, settings()).unwrap();
+            let mut gate = history.gate();
+            gate.consult(&store).unwrap();
+            (store, gate)
+        };
+        let search = |store: &Store| {
+            while store.health().is_searching {
+                store.maintain(Maintenance::Archive).unwrap();
+            }
+        };
+        let (store, mut gate) = start(&history);
+        files.fail_writes(Some(""));
+        store.search_everything().unwrap_err();
+        gate.keep_findings(&store).unwrap();
+        files.fail_writes(None);
+        if recovers {
+            search(&store);
+            gate.keep_findings(&store).unwrap();
+        }
+        drop(store);
+
+        history.present = next_place;
+        let (store, mut gate) = start(&history);
+        assert_eq!(store.health().is_searching, !recovers);
+        gate.keep_findings(&store).unwrap();
+        gate.cover(&store, WitnessStamp { incarnation: 2, counter: 3, block: BlockNumber(0) })
+            .unwrap();
+        search(&store);
+        drop(store);
+        assert!(!start(&history).0.health().is_searching, "it searches at every start");
+    }
 }

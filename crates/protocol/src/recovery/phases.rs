@@ -493,10 +493,7 @@ impl Recovery {
                     true => {
                         tracing::info!("its witness is new, so it waits for all peers, or recovers")
                     }
-                    false => tracing::warn!(
-                        "this validator is recovering from its peers: {why}. If the disk is its newest, \
-                         `tidelog node --config FILE --moved` spares it that"
-                    ),
+                    false => tracing::warn!("this validator is recovering from its peers: {why}"),
                 }
                 self.inquire(cx, Some(horizon));
             } else {

@@ -25,11 +25,13 @@ use super::{
 use crate::{
     Owner,
     disk::Files,
-    format::{Frame, Scan, note, without_flaws},
+    format::{Frame, Scan, note, with_version, without_flaws},
     losses::{Loss, Losses},
 };
 
 const NAME: &str = "owner";
+/// It is below that of a data folder, so that release 0.4.0 can still read a copy offline.
+const VERSION: u32 = 4;
 const REMEDY: &str = "give each validator an archive of its own";
 /// How many packs of each section are read to tell whose they are. The first may hold only empty batches.
 const SAMPLED_PACKS: usize = 3;
@@ -95,7 +97,7 @@ impl Ownership {
     }
 
     fn name(&self, archive: &dyn Archive) -> io::Result<()> {
-        let name = note::encode(NAME, &self.owner);
+        let name = with_version(&note::encode(NAME, &self.owner), VERSION);
         match self.inspect(archive)? {
             Naming::Ours => return Ok(()),
             Naming::Absent => archive.put_if_absent(NAME, name)?,

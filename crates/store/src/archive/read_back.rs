@@ -37,13 +37,9 @@ impl Packs {
         meanwhile: impl Fn(),
     ) -> Result<()> {
         let Upload { section, values, leaf, .. } = *upload;
-        // An alarm that a reader has raised over one pack must not hold this up.
-        self.access.probe_reads();
         let mut lacking = BTreeSet::from_iter(values.keys().copied());
-        let span = lacking.first().zip(lacking.last()).map(|(first, last)| first.0..last.next().0);
-        let entries = span.map(|it| self.catalogue.find(section, it)).transpose()?;
         let mut reads = 0;
-        for entry in entries.unwrap_or_default() {
+        for entry in self.entries_around(section, &lacking) {
             // A copy counts only if its entry would show its loss.
             let is_exact = entry.is_exact();
             let is_listed = |slot: &Slot| {
@@ -70,6 +66,18 @@ impl Packs {
             }
         }
         self.put_some(upload, |slot| lacking.contains(slot), ReadBack::All)
+    }
+
+    /// The packs that may hold any of `slots`. If the catalogue cannot be read they are none, since
+    /// the put then fails too, and raises the alarm of writers.
+    fn entries_around(&self, section: Section, slots: &BTreeSet<Slot>) -> Vec<Entry> {
+        let Some((first, last)) = slots.first().zip(slots.last()) else { return Vec::new() };
+        if self.catalogue.first_from(section, *first).is_none_or(|it| it > *last) {
+            return Vec::new();
+        }
+        // An alarm that a reader has raised over one pack must not hold up the reading back.
+        self.access.probe_reads();
+        self.catalogue.find(section, first.0..last.next().0).unwrap_or_default()
     }
 
     /// The frames of a pack, unless it is gone, damaged or passed over. It asks no cache.

@@ -182,6 +182,10 @@ impl Chunks {
         }
         series.close_first()?;
         self.append(series, copied)?;
+        // The journal hears of these copies only with the next commit.
+        if !copied.is_empty() {
+            series.sync_with_mark()?;
+        }
         self.losses.save()?;
         let mut index = self.index.lock();
         index.locations.retain(|_, location| location.segment != segment);

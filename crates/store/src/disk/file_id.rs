@@ -18,7 +18,7 @@ pub struct FileId {
 }
 
 impl FileId {
-    pub(super) fn of(file: &Metadata) -> Self {
+    pub(crate) fn of(file: &Metadata) -> Self {
         let birth = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
         Self { inode: file.ino(), birth: birth.filter(|it| !it.is_zero()) }
     }

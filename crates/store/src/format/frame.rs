@@ -29,8 +29,16 @@ pub(super) fn mark(path: &str, which: usize, synced: u64) -> (u64, Vec<u8>) {
 
 /// All that comes before the first frame. The preamble is the same in every version to come.
 pub(super) fn opening(path: &str, synced: u64) -> Vec<u8> {
-    let preamble = with_checksum("", 0, &[&MAGIC[..], &version_of(path).to_le_bytes()].concat());
-    [preamble, mark(path, 0, synced).1, mark(path, 1, synced).1].concat()
+    [preamble(version_of(path)), mark(path, 0, synced).1, mark(path, 1, synced).1].concat()
+}
+
+fn preamble(version: u32) -> Vec<u8> {
+    with_checksum("", 0, &[&MAGIC[..], &version.to_le_bytes()].concat())
+}
+
+/// `file` with another `version` in its preamble.
+pub(crate) fn with_version(file: &[u8], version: u32) -> Bytes {
+    [&preamble(version), &file[PREAMBLE..]].concat().into()
 }
 
 fn heads_of(path: &str, offset: u64, payload: &[u8]) -> Vec<u8> {

@@ -12,7 +12,7 @@ mod segment;
 mod series;
 mod table;
 
-pub(crate) use frame::{Draft, Frame, MAGIC, PREAMBLE, Scan, without_flaws};
+pub(crate) use frame::{Draft, Frame, MAGIC, PREAMBLE, Scan, with_version, without_flaws};
 pub(crate) use runs::Runs;
 pub(crate) use segment::{Reopen, Segment};
 use serde::{Deserialize, Deserializer};
@@ -24,18 +24,21 @@ pub(crate) use table::{Origin, PIECE_ROWS, Table};
 const VERSION: u32 = 2;
 
 /// The version that the file at `path` is written with. Every release reads the owner's name first, so a higher
-/// one there keeps out those that would take today's packs, headers or blocks for lost.
+/// one there keeps out those that would take today's journal, packs, headers or blocks for lost.
 fn version_of(path: &str) -> u32 {
-    if path == "owner" { 4 } else { VERSION }
+    if path == "owner" { 5 } else { VERSION }
 }
 
-/// What earlier releases have written ends early.
+/// What earlier releases have written ends early. Any other failure to decode is one of the whole value.
 pub(crate) fn default_if_absent<'de, D, T>(rest: D) -> Result<T, D::Error>
 where
     D: Deserializer<'de>,
     T: Default + Deserialize<'de>,
 {
-    Ok(T::deserialize(rest).unwrap_or_default())
+    // The type of the error is not known here, so only its text can be compared.
+    let is_end =
+        |it: &D::Error| it.to_string() == postcard::Error::DeserializeUnexpectedEnd.to_string();
+    T::deserialize(rest).or_else(|error| if is_end(&error) { Ok(T::default()) } else { Err(error) })
 }
 
 /// A checksum that also covers where the bytes belong, so that a write or a file in the wrong place

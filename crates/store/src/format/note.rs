@@ -17,7 +17,10 @@ pub(crate) fn encode(path: &str, value: &impl Serialize) -> Bytes {
 /// The value in `file` unless both copies are damaged, and whether all of the file is intact.
 pub(crate) fn decode<T: DeserializeOwned>(path: &str, file: &Bytes) -> Result<(Option<T>, bool)> {
     let scan = Scan::new(path, file)?;
-    Ok((scan.frames.iter().find_map(Frame::value), !scan.is_damaged()))
+    let value = scan.frames.iter().find_map(Frame::value);
+    // Good checksums on bytes that are no such value must not pass for a note that was never written.
+    let is_intact = value.is_some() && !scan.is_damaged();
+    Ok((value, is_intact))
 }
 
 /// Makes `value` the durable content of `path`.

@@ -338,6 +338,12 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         self.last.sync().map(|()| self.remember_synced())
     }
 
+    /// The same with the mark, for frames of which no other file knows. Without it, damage to them
+    /// after a power cut would pass for a torn tail.
+    pub fn sync_with_mark(&mut self) -> Result<()> {
+        self.last.close().map(|()| self.remember_synced())
+    }
+
     /// Syncs the last segment and starts another. It fails rather than overwrite frames, which the next
     /// opening then takes in.
     pub fn roll(&mut self) -> Result<()> {
@@ -345,8 +351,7 @@ impl<S: Default + Serialize + DeserializeOwned> Series<S> {
         if has_frames_after(&self.files, self.folder, self.manifest.last).unwrap_or(false) {
             return Err(Error::Damaged(Manifest::<S>::path(self.folder)));
         }
-        self.last.close()?;
-        self.remember_synced();
+        self.sync_with_mark()?;
         self.manifest.last += 1;
         self.last = Segment::create(&self.files, &segment_path(self.folder, self.manifest.last))?;
         self.save().map(|()| self.remember_synced())

@@ -3,9 +3,9 @@
 //! The index and the tree are synced only when a segment is full. Recovery therefore does for the
 //! frames of the last segment just what appending did, and takes no longer for a long log.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use tidelog_core::{BlockNumber, Leaf, Recoding, Slot};
+use tidelog_core::{BlockNumber, Digest, Leaf, Recoding, Slot};
 
 use super::{
     Appender, Archived, Closed, FOLDER, LogEntry, Row, WholeLog, topics::Outlined, tree::Edge,
@@ -72,6 +72,20 @@ impl WholeLog {
         log.tree.sync().map(|()| log)
     }
 
+    /// The hash of a leaf whose frame is not on the disk, for a tree that is not believed.
+    fn surest_hash(&self, slot: Slot) -> Result<Option<Digest>> {
+        let is_listed = self.is_listed(slot);
+        let tagged = if is_listed { self.tagged_copy(slot, |_| true)? } else { None };
+        let leaf = match tagged {
+            Some(copy) => Some(copy.leaf()),
+            None => self.rows.local.get(slot.0)?.map(|row| row.leaf),
+        };
+        match leaf.map_or_else(|| self.tree.leaf_hash(slot), |it| Ok(Some(it.hash())))? {
+            None => Ok(self.vouched_copy(slot, None)?.map(|it| it.leaf().hash())),
+            hash => Ok(hash),
+        }
+    }
+
     pub(super) fn write<T>(&self, work: impl FnOnce(&mut Appender) -> Result<T>) -> Result<T> {
         self.writer.with(|| Appender::recover(self, Replay::Needed), work)
     }
@@ -104,17 +118,26 @@ impl WholeLog {
         })
     }
 
-    /// Makes slots whole again. Refuses an entry whose leaf is not the one in the tree.
+    /// Makes slots whole again. Refuses an entry whose leaf is not the one in the tree, once the
+    /// tree has been rebuilt: its checksums do not show that the right hashes were written.
     pub fn repair(&self, entries: &[LogEntry]) -> Result<()> {
         for LogEntry { leaf, .. } in entries {
-            if !self.has(leaf.slot)
-                || self.tree.leaf_hash(leaf.slot)?.is_some_and(|hash| hash != leaf.hash())
-            {
+            let is_contradicted =
+                || self.tree.leaf_hash(leaf.slot).map(|it| it.is_some_and(|it| it != leaf.hash()));
+            if self.has(leaf.slot) && !self.has_rebuilt_tree.load(Relaxed) && is_contradicted()? {
+                tracing::warn!(slot = %leaf.slot, "the log's tree refuses a repair, so it is rebuilt");
+                self.writer.reset(|| Appender::recover(self, Replay::Everything))?;
+                self.old_roots.lock().clear();
+                self.has_rebuilt_tree.store(true, Relaxed);
+            }
+            if !self.has(leaf.slot) || is_contradicted()? {
                 return Err(Error::Misplaced(leaf.slot));
             }
         }
         self.write(|appender| {
             entries.iter().try_for_each(|entry| appender.push(self, entry))?;
+            // Once these leave the list of losses, only the mark would show that they are lost again.
+            appender.series.sync_with_mark()?;
             appender.publish(self)
         })
     }
@@ -260,10 +283,10 @@ impl Appender {
     fn bridge(&mut self, log: &WholeLog, slot: Slot, replay: Replay) -> Result<bool> {
         while self.len() < slot {
             let missing = self.len();
-            let mut hash = log.tree.leaf_hash(missing)?;
-            if hash.is_none() && replay == Replay::Everything {
-                hash = log.vouched_copy(missing, None)?.map(|it| it.leaf().hash());
-            }
+            let hash = match replay {
+                Replay::Needed => log.tree.leaf_hash(missing)?,
+                Replay::Everything => log.surest_hash(missing)?,
+            };
             let Some(hash) = hash else { return Ok(false) };
             self.edge.push(hash);
             let is_archived = missing < self.series.manifest.state.thinned_below

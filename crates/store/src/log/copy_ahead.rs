@@ -79,6 +79,7 @@ impl WholeLog {
     /// enough for one step. They end before one that must first be repaired.
     fn local_slots(&self, slots: Range<u64>) -> Result<(BTreeMap<Slot, Archived>, u64, bool)> {
         let (sizes, mut bytes, mut found) = (self.losses.sizes(&self.settings), 0, BTreeMap::new());
+        let mut segment = None;
         for slot in slots.clone().map(Slot) {
             if bytes >= BYTES_AT_ONCE {
                 return Ok((found, slot.0, true));
@@ -86,6 +87,11 @@ impl WholeLog {
             let location = self.local_row(slot)?.map(|row| row.location);
             if location.is_some_and(|it| !self.is_local(&it)) {
                 continue;
+            }
+            // A pack is read back for each segment that has any of its slots, so it gets those of one.
+            let own = location.map(|it| it.segment);
+            if own.is_some_and(|own| *segment.get_or_insert(own) != own) {
+                return Ok((found, slot.0, true));
             }
             let entry = location.map(|it| it.read::<LogEntry>(&self.files, FOLDER)).transpose()?;
             let Some(entry) = entry.flatten().filter(|it| it.leaf.slot == slot) else {

@@ -105,6 +105,8 @@ pub struct WholeLog {
     archive_end: OnceLock<Slot>,
     /// Whether it is known that no shard keeps the batches of its bare entries.
     lacks_shards: AtomicBool,
+    /// Whether a repair has had the tree rebuilt. A second time would change nothing.
+    has_rebuilt_tree: AtomicBool,
 }
 
 impl WholeLog {
@@ -131,6 +133,7 @@ impl WholeLog {
             uncopied: Mutex::default(),
             archive_end: OnceLock::new(),
             lacks_shards: AtomicBool::default(),
+            has_rebuilt_tree: AtomicBool::default(),
         }
     }
 

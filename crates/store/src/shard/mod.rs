@@ -77,6 +77,7 @@ impl ShardStore {
         let (files, key) = (Files::new(disk), settings.archive_key.ok_or(Error::NoArchiveKey)?);
         settings.owner().claim(&files)?;
         let reserve = Reserve::give_up(&files)?;
+        settings.owner().renew(&files)?;
         let losses = Arc::new(Losses::open(&files)?);
         losses.learn_sizes(&sizes);
         let own_frames = own_frames(settings, Arc::default(), losses.clone());

@@ -57,7 +57,13 @@ fn a_mirrors_bucket_gets_each_slot_once_though_it_is_copied_first_and_thinned_la
         assert_eq!(copied(&machine, 0..300), history.entries(0..first + 30));
     }
     assert!(store.log().thinned_below() > Slot(150));
-    assert_eq!(machine.files_in("archive/log/").len(), 10);
+    let slots_in = |path: &String| {
+        let mut ends =
+            path.rsplit('/').next().unwrap().split('-').map(|it| it.parse().unwrap_or(0));
+        ends.next().unwrap()..=ends.next().unwrap()
+    };
+    assert!(machine.files_in("archive/log/").iter().flat_map(slots_in).eq(0..300));
+    assert_eq!(store.health().uploaded_bytes, machine.bytes_in("archive/log/"));
     drop(store);
     assert!(machine.fsck().is_clean());
 }

@@ -203,8 +203,8 @@ fn such_a_start_keeps_earlier_releases_out_before_it_archives_anything() {
         let has_ended = machine.disk.changes() <= before + changes;
         machine.disk.power_cut();
         let format = machine.disk.read("owner", 8, 4).unwrap()[0];
-        assert!(format == 4 || bucket.files_in("archive/").is_empty(), "write {changes}");
-        if format == 4 || has_ended {
+        assert!(format == 5 || bucket.files_in("archive/").is_empty(), "write {changes}");
+        if format == 5 || has_ended {
             break;
         }
     }

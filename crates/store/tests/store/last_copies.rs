@@ -172,7 +172,7 @@ fn assert_thinning_loses_nothing(role: Role, history: &History, kinds: &[&str]) 
 
 #[test]
 fn no_harm_to_any_object_of_a_validators_archive_costs_the_last_copy() {
-    let history = History::partly_unclean(300, 300);
+    let history = History::partly_unclean(450, 300);
     for retention in [Retention::Thin, Retention::Whole] {
         let kinds = ["log", "spilled", "blocks"];
         assert_thinning_loses_nothing(Role::Validator(retention), &history, &kinds[..]);
@@ -181,7 +181,7 @@ fn no_harm_to_any_object_of_a_validators_archive_costs_the_last_copy() {
 
 #[test]
 fn no_harm_to_any_object_of_a_voters_archive_costs_the_last_copy() {
-    assert_thinning_loses_nothing(Role::Voter, &History::of(300, 300), &["spilled"]);
+    assert_thinning_loses_nothing(Role::Voter, &History::of(150, 300), &["spilled"]);
 }
 
 #[test]
@@ -275,6 +275,8 @@ fn any_harm_to_a_mirrors_pack_fails_fsck_until_the_running_mirror_has_put_it_aga
             let store = machine.open();
             steps(&store, STEPS_TO_SCRUB);
             let proofs = store.proofs().unwrap();
+            // A mirror's start does this too.
+            proofs.note_unproven(proofs.end()..store.log().len());
             while let Some(slots) = proofs.next_unproven().unwrap() {
                 for block in slots.start.0 as usize / 2 + 1..=slots.end.0 as usize / 2 {
                     proofs.put(proven(&history, block..block + 1), true).unwrap();

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use tidelog_core::{Slot, codec};
-use tidelog_store::{Disk, MemoryDisk, Settings, rebuild};
+use tidelog_store::{Disk, MemoryDisk, Settings, ShardStore, rebuild};
 
 use crate::{
     cue::{BLOCKS, await_the_cue},
@@ -12,6 +12,7 @@ use crate::{
     forgery::forge_pack,
     history::{History, settings},
     machine::{Machine, produce, tidy},
+    shards::shard_settings,
     validator::{Role, Validator},
     workload::Workload,
 };
@@ -126,8 +127,9 @@ fn all_its_chunks_are_in_doubt_if_it_cannot_tell_how_far_they_went() {
 
 /// Writes a note with good checksums, as an earlier release would have.
 fn write_note(machine: &Machine, path: &str, value: &impl Serialize) {
+    let any_note = machine.disk.read("losses/list", 0, usize::MAX).unwrap();
     machine.disk.truncate(path, 0).unwrap();
-    machine.disk.write(path, 0, &machine.disk.read("losses/list", 0, usize::MAX).unwrap()).unwrap();
+    machine.disk.write(path, 0, &any_note).unwrap();
     forge_pack(machine, (path, path), |copies| copies.fill(codec::encode(value).to_vec()));
     machine.disk.sync(path).unwrap();
     machine.disk.sync_folder(path.rsplit_once('/').unwrap().0).unwrap();
@@ -240,15 +242,48 @@ fn a_note_of_c7995528_that_is_lost_or_old_leaves_all_chunks_in_doubt() {
 /// They would take a pack whose name they cannot read for lost, and write the catalogue anew without it.
 #[test]
 fn earlier_releases_refuse_a_folder_that_this_one_has_founded_or_opened() {
-    // Each of them reads this file first, and stops unless it has format 2 or 3.
+    // Each of them reads this file first, and stops unless it has format 2, 3 or 4.
     let format = |machine: &Machine| machine.disk.read("owner", 8, 4).unwrap()[0];
-    assert_eq!(format(&Machine::new(Workload::settings())), 4);
+    assert_eq!(format(&Machine::new(Workload::settings())), 5);
 
-    let machine = old_machine(0);
-    machine.fsck();
-    assert_eq!(format(&machine), 2);
-    machine.open();
-    machine.disk.power_cut();
-    assert_eq!(format(&machine), 4);
-    assert!(machine.fsck().is_clean());
+    for (machine, earlier) in [(old_machine(0), 2), (voter_of_c7995528(), 4)] {
+        machine.fsck();
+        tidelog_store::rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings)
+            .unwrap();
+        assert_eq!(format(&machine), earlier);
+        machine.open();
+        machine.disk.power_cut();
+        assert_eq!(format(&machine), 5);
+        assert!(machine.fsck().is_clean());
+    }
+
+    let shard = Machine::with(MemoryDisk::new(0), shard_settings());
+    let open = || ShardStore::open(shard.disk.clone(), shard.archive.clone(), shard.settings);
+    open().unwrap().claim_archive().unwrap();
+    // An archive's name keeps the format of release 0.4.0, in which that also wrote the folder's.
+    let of_archive = shard.disk.read("archive/owner", 0, usize::MAX).unwrap();
+    shard.disk.write("owner", 0, &of_archive).unwrap();
+    assert_eq!(format(&shard), 4);
+    open().unwrap();
+    assert_eq!(format(&shard), 5);
+}
+
+#[test]
+fn a_rebuild_beside_an_earlier_release_does_not_lock_that_out_by_mending_the_owner() {
+    let machine = voter_of_c7995528();
+    machine.disk.remove("owner").unwrap();
+    tidelog_store::rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings)
+        .unwrap();
+    assert_eq!(machine.files_in("owner"), [""; 0]);
+}
+
+#[test]
+fn a_later_field_that_cannot_be_decoded_does_not_pass_for_absent() {
+    // The list of losses up to its field `former_end`, of which only 0 and 1 begin an `Option`.
+    for (tag, is_lost) in [(0_u8, false), (7, true)] {
+        let machine = Machine::new(Workload::settings());
+        machine.open();
+        write_note(&machine, "losses/list", &([0_u8; 9], tag));
+        assert_eq!(machine.open().chunk_losses() > 0, is_lost);
+    }
 }

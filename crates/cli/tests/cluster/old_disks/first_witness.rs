@@ -73,7 +73,8 @@ fn a_founding_with_one_empty_disk_names_that_validator_and_goes_on_after_either_
         until("it says what it lacks", || cluster.detail(0).contains("the founding's `data`"));
         until("the table names it, and both remedies", || {
             let table = String::from_utf8(cluster.run(&["status"], b"").stdout).unwrap();
-            let helps = |it: &&str| it.contains("needs validator 0,") && it.contains("--moved`");
+            let helps =
+                |it: &&str| it.contains("needs validator 0,") && it.contains("cannot recover");
             table.lines().filter(helps).count() == 3
         });
         if has_founding_folder {

@@ -319,3 +319,30 @@ fn a_disk_that_is_moved_to_another_machine_does_not_leave_its_witness_behind_una
     cluster.say_moved(3);
     assert_goes_on_without_a_recovery(&mut cluster, log);
 }
+
+/// Nothing tells files that were moved from files that were copied.
+#[test]
+fn a_witness_that_was_copied_to_the_same_path_on_another_machine_waits_until_the_original_is_gone()
+{
+    for names_another in [false, true] {
+        let (mut cluster, volume, log) = stopped();
+        fs::rename(volume.path("first"), volume.path("left-behind")).unwrap();
+        cp("-a", &volume.path("left-behind"), &volume.path("first"));
+        if names_another {
+            volume.serve("second", &cluster);
+            cluster.say_moved(3);
+        } else {
+            let refusal = cluster.refusal(&["node", "--config", &config(3), "--moved"]);
+            assert!(refusal.contains("were copied or moved there"), "{refusal}");
+        }
+        cluster.start(3);
+        until("it waits", || awaits_its_operator(&cluster, 3));
+        until("it says why", || cluster.logged(3).contains("were copied or moved there"));
+        cluster.kill(3);
+
+        fs::remove_dir_all(volume.path("left-behind")).unwrap();
+        appoint(&cluster, 3, &["--gone", &volume.place("first")]);
+        cluster.say_moved(3);
+        assert_goes_on_without_a_recovery(&mut cluster, log);
+    }
+}

@@ -31,7 +31,15 @@ fn entries(cluster: &Cluster, mirror: usize) -> Vec<String> {
 
 /// Unpacking has made copies of the folders, so their operators say that they are the newest.
 fn start_moved(cluster: &mut Cluster, intact: &[usize]) {
-    intact.iter().for_each(|node| cluster.say_moved(*node));
+    let proofs = |node: usize| cluster.data(node).join("handovers");
+    for &node in intact {
+        // The command needs the proof of the cut-over. One that has missed that must start without.
+        let is_lent = !proofs(node).exists() && fs::copy(proofs(0), proofs(node)).is_ok();
+        cluster.say_moved(node);
+        if is_lent {
+            fs::remove_file(proofs(node)).unwrap();
+        }
+    }
     cluster.start_all();
 }
 
@@ -150,6 +158,8 @@ async fn programs_that_are_switched_before_the_cut_over_say_so_and_change_no_fil
     let gateway = waiting(&cluster, &[&["gateway", "--dir", OUTBOX][..], &PAYER].concat());
     assert!(gateway.terminate().success());
     (0..6).for_each(|node| assert!(cluster.terminate(node).success()));
+    let moved = cluster.refusal(&["node", "--config", ".tidelog/node-0/node.toml", "--moved"]);
+    assert!(moved.contains("run this command with the earlier release"), "{moved}");
     assert!(files_in(&cluster.path(".tidelog")) == stored);
 }
 
