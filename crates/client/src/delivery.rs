@@ -8,6 +8,7 @@
 //! later than any read had got by then, unless its application has discarded what it was given.
 
 use tidelog_core::{Culprit, Slot};
+use tokio::time::timeout;
 
 use crate::Error;
 use crate::validators::Validators;
@@ -84,6 +85,29 @@ impl Delivery {
         let now = self.present_knowledge();
         self.check()?;
         Ok(std::mem::replace(&mut self.knowledge, now) != now)
+    }
+
+    /// As [`Self::check`], for a read that is about to succeed. It first waits until every contest
+    /// has been judged, since that may refute what the read has delivered.
+    pub async fn conclude(&mut self) -> Result<(), Error> {
+        let validators = self.validators.clone();
+        let judged = async {
+            loop {
+                let members = validators.epochs.members();
+                let Ok(Some(findings)) = &members.findings else { return };
+                validators.reviews.update(&members);
+                let mut findings = findings.subscribe();
+                let judged = async { drop(findings.wait_for(|it| !it.is_contested()).await) };
+                if validators.within(members.epoch(), judged).await.is_some() {
+                    return;
+                }
+            }
+        };
+        let is_open =
+            self.is_by_topic && timeout(validators.options.timeout, judged).await.is_err();
+        self.check()?;
+        let why = "signers contradict each other about a block whose batches cannot be fetched";
+        if is_open { Err(Error::Unattested(why.into())) } else { Ok(()) }
     }
 
     /// Ends once a claim has been refuted since the last review.

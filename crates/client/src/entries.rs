@@ -278,9 +278,13 @@ impl EntryReader {
                 next = self.prepare_in_period() => next,
                 () = refutation => continue,
             };
-            if !self.review()? || next.is_err() {
-                return next;
+            if self.review()? && next.is_ok() {
+                continue;
             }
+            if let (Ok(None), Some(delivery)) = (&next, &mut self.delivery) {
+                delivery.conclude().await?;
+            }
+            return next;
         }
     }
 

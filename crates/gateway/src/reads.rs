@@ -289,7 +289,13 @@ impl Cursor {
         Ok(self.delivery.check()?)
     }
 
-    /// The same. If what it has read ahead is in doubt, it drops that to read it again, and returns true.
+    /// The same at the end of a read, once every contest has been judged.
+    pub async fn conclude(&mut self) -> Result<(), Refusal> {
+        self.stop_reading();
+        Ok(self.delivery.conclude().await?)
+    }
+
+    /// As [`Self::check_delivered`]. If what it has read ahead is in doubt, it drops that to read it again, and returns true.
     pub fn review(&mut self) -> Result<bool, Refusal> {
         let has_unreadable = self.ahead.entries.iter().any(|it| it.reason().is_some());
         let is_stale = self.delivery.review(has_unreadable)?;

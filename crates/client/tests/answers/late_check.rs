@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_client::{Client, EntryReader, Error, Options, Select};
+use tidelog_client::{Alerts, Client, EntryReader, Error, Options, Select};
 use tidelog_core::{Signers, Slot};
 use tokio::time::{sleep, timeout};
 
@@ -48,6 +48,25 @@ async fn a_read_is_told_what_to_discard_however_its_requests_have_ended() {
             first.resume(true, false);
         }
     }
+}
+
+#[tokio::test]
+async fn a_read_of_a_period_does_not_succeed_while_one_of_its_pages_is_contested() {
+    let (client, gate) = misled_client(2);
+    let (topic, until) = (Some(TOPIC.into()), Some(time_of(3)));
+    let mut reader = client.entries(Select { topic, until, ..Select::default() });
+    assert_eq!(reader.next().await.unwrap().unwrap().next, Slot(3));
+    reader.pause();
+    gate.send_replace(true);
+    while client.alerts() == Alerts::default() {
+        tokio::task::yield_now().await;
+    }
+    while let Some(page) = reader.next().await {
+        if let Err(error) = page {
+            return assert!(matches!(error, Error::Misled(Slot(2))), "{error}");
+        }
+    }
+    panic!("the read has succeeded");
 }
 
 #[tokio::test]

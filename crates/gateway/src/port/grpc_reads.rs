@@ -125,7 +125,7 @@ impl Read {
             } else if self.cursor.review()? {
                 self.has_prefix = false;
             } else {
-                return Ok(());
+                break;
             }
             while let Some(page) = self.unsent.pop_front() {
                 drop(self.wait_for_application(pages.reserve()).await);
@@ -133,7 +133,7 @@ impl Read {
                 drop(pages.send(Ok(page)).await);
             }
         }
-        self.cursor.check_delivered()
+        self.cursor.conclude().await
     }
 
     async fn wait_for_application<T>(&mut self, wait: impl Future<Output = T>) -> T {
