@@ -25,7 +25,7 @@ impl Handovers {
             bytes += next.encoded_len();
             handovers.push(next);
         }
-        Self { handovers, epoch: all.len() as u64 }
+        Self { handovers, epoch: all.len() as u64, notice_ms: Some(0) }
     }
 }
 

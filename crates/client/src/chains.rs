@@ -16,6 +16,7 @@ use crate::carrier::Carrier;
 use crate::connection::Stub;
 use crate::epochs::Epochs;
 use crate::error::Lie;
+use crate::lease::Lease;
 use crate::members::numbered;
 use crate::race::first_answer;
 use crate::recent_head::fresh_table;
@@ -75,6 +76,11 @@ impl Chains {
         let connection = self.validators.lasting_connection(NodeId(validator.0)).separate();
         let renewal = Renewal::new(self.validators.clone(), validator, connection);
         Ok(Carrier::new(validator, self.validators.epochs.members().committee.clone(), renewal))
+    }
+
+    /// Starts a lease on the list of parties, on connections of its own. This needs a tokio runtime.
+    pub fn lease(&self) -> Lease {
+        Lease::start(self.validators.separate())
     }
 
     /// A slot below which `account` has all its batches that counted before this call. No validator can make

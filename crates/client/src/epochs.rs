@@ -287,7 +287,7 @@ impl Epochs {
         loop {
             let from_epoch = self.newest();
             let call = stub.get_handovers(HandoversRequest { from_epoch });
-            let Handovers { handovers, epoch } =
+            let Handovers { handovers, epoch, .. } =
                 answered(source, FETCH_TIMEOUT, call).await?.into_inner();
             if !handovers.is_empty() {
                 self.follow(source, from_epoch, handovers).await?;

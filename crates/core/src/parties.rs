@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,9 @@ impl Parties {
     pub const MAX_PARTIES: usize = 1024;
     /// The most topics that one party lists.
     pub const MAX_TOPICS: usize = 64;
+    /// How long a validator has an epoch's last block before it signs a handover to other parties,
+    /// so that every payer's lease on the former list has ended by then (rule Y8).
+    pub const NOTICE: Duration = Duration::from_secs(2);
 
     /// A list as the founders would have it. Parties and their topics may come in any order.
     pub fn new(

@@ -18,8 +18,7 @@ use tokio::time::Instant;
 
 use crate::audit::AuditLog;
 use crate::chain_end::ChainEnd;
-use crate::clear_lease::ClearLease;
-use crate::driver::{Handle, Setup};
+use crate::driver::{Exposure, Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::Evidence;
 use crate::forks::ForkWatch;
@@ -198,6 +197,7 @@ fn start_paying(
     });
     let (validators, seed) = (Vec::new(), Digest::ZERO);
     let denial = tokio::sync::watch::Sender::new(None);
+    let exposure = Exposure::default();
     let driver = Handle::start(Setup {
         disk,
         config: tidelog_chain::Config {
@@ -215,6 +215,8 @@ fn start_paying(
         disk_bytes,
         pending_bytes,
         client: client.clone(),
+        lease: chains.lease(),
+        exposure: exposure.clone(),
         chains,
         runtime: tokio::runtime::Handle::current(),
         metrics: metrics.clone(),
@@ -225,7 +227,7 @@ fn start_paying(
             client: client.clone(),
             driver,
             chain_end,
-            clear_lease: ClearLease::start(client),
+            exposure,
             first_receipts: receipts.clone(),
             receipts,
             readers: Readers(client.clone()),

@@ -16,7 +16,6 @@
 mod audit;
 mod beats;
 mod chain_end;
-mod clear_lease;
 mod driver;
 mod earlier;
 mod error;

@@ -15,8 +15,7 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
-use crate::clear_lease::ClearLease;
-use crate::driver::{Fit, Handle, Known, Offered, Sequence, Settled, Vetting};
+use crate::driver::{Exposure, Fit, Handle, Known, Offered, Sequence, Settled, Vetting};
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
@@ -44,7 +43,7 @@ pub struct Payments {
     pub client: Client,
     pub driver: Handle,
     pub chain_end: ChainEnd,
-    pub clear_lease: ClearLease,
+    pub exposure: Exposure,
     pub receipts: Receipts,
     /// For the answers to payments, which must not wait behind questions about old keys.
     pub first_receipts: Receipts,
@@ -128,6 +127,11 @@ impl Status {
             None => Envelope::parse(transaction.clone())?.not_after(),
         };
         Some(deadline?.to_string())
+    }
+
+    /// Whether this gateway had uploaded it for a former list of parties.
+    pub fn is_exposed(&self, exposure: &Exposure) -> bool {
+        self.receipt().is_some_and(|it| exposure.has(it.position()))
     }
 
     /// Those for whom it is sealed, if it is saved.
@@ -313,7 +317,6 @@ impl Payments {
         wait: Wait,
         sequence: Option<&Sequence>,
     ) -> Result<Offered, Refusal> {
-        self.await_lease(requests, wait).await?;
         let offer = || {
             self.driver.offer(
                 self.application,
@@ -323,25 +326,6 @@ impl Payments {
             )
         };
         self.patiently(wait, offer).await
-    }
-
-    /// Waits until `requests` cannot go out in the clear by mistake. Known keys need no validator.
-    async fn await_lease(&self, requests: &[Request], wait: Wait) -> Result<(), Refusal> {
-        let are_known = async {
-            for request in requests {
-                self.driver.status(request.key()).await.ok()??;
-            }
-            Some(())
-        };
-        let give_up = async { tokio::time::sleep(READ_WAIT).await };
-        tokio::select! {
-            biased;
-            () = self.clear_lease.obtain() => Ok(()),
-            Some(()) = are_known => Ok(()),
-            () = give_up, if wait == Wait::Briefly => Err(Refusal::Interrupted(
-                "the gateway has a view key, and no validator shows whether it must seal yet".into(),
-            )),
-        }
     }
 
     /// Uses up `key` unless it is saved (rule X10), and says what has become of it. If that is

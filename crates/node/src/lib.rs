@@ -12,6 +12,7 @@ mod error;
 pub mod found;
 mod halts;
 mod hooks;
+mod notice;
 mod observer;
 pub mod ordering;
 mod overview;

@@ -500,6 +500,7 @@ impl LongLived<'_> {
         let (inputs, clients) = mpsc::channel(CLIENT_INPUTS);
         let (port, events) = mpsc::unbounded_channel();
         let (on_ordered, ordered) = watch::channel(orderer.summary().ordered);
+        let (on_notice, notice) = watch::channel(None);
         let (store, board) = (self.store.clone(), self.board.clone());
         let on_its_own_threads = self.clients.enter();
         tokio::spawn(epochs::hand_on(
@@ -512,6 +513,7 @@ impl LongLived<'_> {
             inputs,
             events,
             ordered,
+            notice,
             epoch: self.epochs.durable(),
             keychain: self.epochs.keychain(),
             log: self.reading.reader(),
@@ -525,6 +527,7 @@ impl LongLived<'_> {
             reading: self.reading.inlet(),
             port,
             ordered: on_ordered,
+            notice: on_notice,
             quota_use: board.quota_use.clone(),
         };
         let (testimony, witness) =

@@ -425,6 +425,8 @@ pub struct Summary {
     pub epoch: u64,
     /// That epoch's [origin](Epoch::origin).
     pub origin: Digest,
+    /// Whether it has that epoch's last block. If not, it gives notice before other parties (rule Y8).
+    pub has_ended: bool,
     /// The batches that it has accepted, and cannot seal again for lack of a seat, each with a block up to which it is
     /// not ordered. A leaver's driver submits them elsewhere, and its disk is needed until none is left (rule H14).
     pub left_over: Vec<(Header, BlockNumber)>,

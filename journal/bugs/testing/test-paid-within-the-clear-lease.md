@@ -6,3 +6,5 @@ It paid as soon as the charter's command had returned. In that run the gateway h
 Its lease allows that for 5 s after the handover, as [the manual says](../../../docs/upgrading.md). The test's other gateway cannot have done so, since it has no lease at its start, and its driver takes up the client's charters before each request.
 
 The test now waits until the gateway has the epoch. An independent review agreed, and found a gap: no test shows that a lease ends after 5 s. The gateway of `a_gateway_that_has_missed_the_first_list_of_parties_takes_no_payment_in_the_clear` never holds one.
+
+The test had been right, and the wait hid [a bug](../gateway/payment-sent-for-a-former-list.md). It is taken out again.

@@ -1,15 +1,19 @@
 //! Carries out the machine's [`Action`]s. Each call is a task, which verifies what its validator says.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::{StreamExt, stream};
 use tidelog_chain::{Action, Answer, CallId, Question};
 use tidelog_client::{Chains, Error};
-use tidelog_core::{CarryEvent, DropReason, SignedBatch, ValidatorId};
+use tidelog_core::{CarryEvent, DropReason, ValidatorId};
 use tokio::runtime;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+
+use super::uploads::{Upload, Uploads};
 
 /// News that can wait for the thread.
 const NEWS: usize = 1024;
@@ -26,7 +30,7 @@ struct Call {
     task: AbortHandle,
     validator: ValidatorId,
     /// The machine has at most a window of batches on a stream.
-    batches: Option<mpsc::UnboundedSender<SignedBatch>>,
+    batches: Option<mpsc::UnboundedSender<Upload>>,
 }
 
 impl Drop for Call {
@@ -38,6 +42,7 @@ impl Drop for Call {
 /// Dropping it ends all calls.
 pub struct Calls {
     chains: Chains,
+    pub uploads: Uploads,
     runtime: runtime::Handle,
     open: HashMap<CallId, Call>,
     sender: mpsc::Sender<(CallId, News)>,
@@ -47,9 +52,18 @@ pub struct Calls {
 }
 
 impl Calls {
-    pub fn new(chains: Chains, runtime: runtime::Handle) -> Self {
+    pub fn new(chains: Chains, uploads: Uploads, runtime: runtime::Handle) -> Self {
         let (sender, news) = mpsc::channel(NEWS);
-        Self { chains, runtime, open: HashMap::new(), sender, news, warned_at: None, trouble: None }
+        Self {
+            chains,
+            uploads,
+            runtime,
+            open: HashMap::new(),
+            sender,
+            news,
+            warned_at: None,
+            trouble: None,
+        }
     }
 
     /// What has last gone wrong with its batches, unless one has been ordered since.
@@ -85,7 +99,7 @@ impl Calls {
                         (batch.header.part.context.map(|it| it.height), batch.bytes.len());
                     tracing::trace!(call = id.0, %validator, height, bytes, "sends a batch");
                     // If the stream has broken, news of that is under way.
-                    let _ = batches.send(batch);
+                    let _ = batches.send(self.uploads.prepare(batch));
                 }
             }
             Action::Close(id) => {
@@ -117,7 +131,10 @@ impl Calls {
             News::Event(CarryEvent::Dropped(_, why)) => {
                 self.trouble = Some(dropped(validator, why).into())
             }
-            News::Event(CarryEvent::Ordered(..)) => self.trouble = None,
+            News::Event(CarryEvent::Ordered(_, proof)) => {
+                self.trouble = None;
+                self.uploads.note_ordered(proof);
+            }
             _ => {}
         }
         match &news {
@@ -163,14 +180,16 @@ fn dropped(validator: ValidatorId, why: &DropReason) -> String {
 async fn carry(
     chains: &Chains,
     validator: ValidatorId,
-    mut batches: mpsc::UnboundedReceiver<SignedBatch>,
+    mut batches: mpsc::UnboundedReceiver<Upload>,
     id: CallId,
     news: &mpsc::Sender<(CallId, News)>,
 ) -> Result<std::convert::Infallible, Error> {
     let mut carrier = chains.carry(validator)?;
+    let batches = stream::poll_fn(|context| batches.poll_recv(context));
+    let mut batches = pin!(batches.then(|upload| upload.release(validator)));
     loop {
         tokio::select! {
-            Some(batch) = batches.recv() => carrier.send(batch),
+            Some(batch) = batches.next() => carrier.send(batch?),
             event = carrier.next() => drop(news.send((id, News::Event(event?))).await),
         }
     }

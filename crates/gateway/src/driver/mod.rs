@@ -6,12 +6,14 @@
 //! [`rounds`]. If the disk fails, everything is refused, and the machine starts again from the folder once that works.
 
 mod calls;
+mod exposure;
 mod merging;
 mod messages;
 mod rounds;
 mod sequence;
 mod session;
 mod signatures;
+mod uploads;
 mod waiting;
 
 use std::sync::Arc;
@@ -21,6 +23,7 @@ use tidelog_chain::{KeyHash, Request, Role};
 use tidelog_core::{Beat, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use self::exposure::Exposure;
 use self::messages::Message;
 pub use self::messages::{Condition, Fit, Known, Offered, Settled, State, Vetting};
 pub use self::sequence::Sequence;

@@ -9,17 +9,19 @@ use tidelog_chain::{
     Admission, CallId, Config, KeyHash, Link, Output, Payer, Pending, Request, Role, Stated,
     Verdict,
 };
-use tidelog_client::{Chains, Client};
+use tidelog_client::{Chains, Client, Lease};
 use tidelog_core::{Account, Digest, KeyNumber, Slot, ValidatorId, Verifier};
 use tidelog_store::Disk;
 use tokio::sync::{mpsc, watch};
 
 use super::calls::{Calls, News};
+use super::exposure::Exposure;
 use super::merging::MergeThread;
 use super::messages::{Condition, Fit, Known, Message, Offered, State, Vetting, wall_clock};
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::signatures::Signatures;
+use super::uploads::Uploads;
 use super::waiting::{Waiter, Waiting};
 use crate::earlier::Import;
 use crate::folder::{Folder, Owner, room_for};
@@ -44,6 +46,8 @@ pub struct Setup {
     pub pending_bytes: u64,
     pub client: Client,
     pub chains: Chains,
+    pub lease: Lease,
+    pub exposure: Exposure,
     pub runtime: tokio::runtime::Handle,
     pub metrics: Metrics,
 }
@@ -54,6 +58,7 @@ pub struct Session {
     import: Option<Import>,
     denial: watch::Receiver<Option<Refusal>>,
     calls: Calls,
+    exposure: Exposure,
     signatures: Signatures,
     queue: Queue,
     waiting: Waiting,
@@ -105,6 +110,8 @@ impl Session {
         config.retention.follow(&known, owner.account);
         config.retention.outbox = import.as_ref().map(Import::outbox);
         let history = folder.tip().zip(folder.reach(backlog.running_time));
+        let (lease, exposure) = (setup.lease.clone(), setup.exposure.clone());
+        let uploads = Uploads::new(client.clone(), lease, exposure.clone(), &backlog.signings);
         Ok(Self {
             key: (config.signer.account(), config.signer.number()),
             is_struck_off: false,
@@ -119,7 +126,8 @@ impl Session {
             folder,
             import: import.clone(),
             denial: setup.denial.clone(),
-            calls: Calls::new(chains.clone(), runtime.clone()),
+            calls: Calls::new(chains.clone(), uploads, runtime.clone()),
+            exposure,
             signatures: Signatures::new(setup.key.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
@@ -147,6 +155,7 @@ impl Session {
         inbox: &mut mpsc::Receiver<Message>,
         report: &watch::Sender<Condition>,
     ) -> Result<(), Error> {
+        self.exposure.follow(self.parties, self.payer.pending());
         self.end_round(true)?;
         loop {
             if !self.wait_for_work(inbox, report).await? {
@@ -223,6 +232,7 @@ impl Session {
         let now = (cluster.sizes().changes(), parties, self.client.fails_over());
         if (self.resizes, self.parties, self.fails_over) != now {
             (self.resizes, self.parties, self.fails_over) = now;
+            self.exposure.follow(parties, self.payer.pending());
             self.payer.handle_resize(
                 self.now(),
                 cluster.charter().signers().clone(),
@@ -442,11 +452,16 @@ impl Session {
                 Output::Link(link) => {
                     *links_are_own.get_or_insert(true) &= link.tip.is_own;
                     self.count(&link);
+                    self.exposure.note_link(&link);
                     records.extend(self.folder.push(running, *link)?);
                 }
-                Output::Signed(signing) => self.folder.sign(*signing),
+                Output::Signed(signing) => {
+                    self.calls.uploads.note_signed(&signing);
+                    self.folder.sign(*signing)
+                }
                 Output::Postponed(key) => {
                     postponed.insert(key.from, key.to);
+                    self.exposure.note_postponed(key.from, key.to);
                     self.folder.take(&key.request, key.predecessors);
                 }
                 Output::Act(action) => actions.push(action),

@@ -137,7 +137,7 @@ fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<
         Status::Cancelled(reason, _) => intake::cancelled(*reason),
     };
     Ok(respond_with(api::Transaction {
-        outcome: Some(outcome),
+        outcome: Some(api::Outcome { exposed: status.is_exposed(&payments.exposure), ..outcome }),
         receipt: status.receipt().map(json).unwrap_or_default(),
         time: status.time().unwrap_or_default(),
         not_after: status.not_after().unwrap_or_default(),

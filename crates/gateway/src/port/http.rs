@@ -81,6 +81,8 @@ struct Transaction<'a> {
     not_after: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     readers: Vec<String>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    exposed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
@@ -95,7 +97,8 @@ impl<'a> Transaction<'a> {
         let (time, not_after, receipt) = (status.time(), status.not_after(), status.receipt());
         receipt.map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
         let readers = status.readers(&payments.readers);
-        Ok(Self { state: Some(state), position, reason, time, not_after, readers, receipt })
+        let (state, exposed) = (Some(state), status.is_exposed(&payments.exposure));
+        Ok(Self { state, position, reason, time, not_after, readers, exposed, receipt })
     }
 }
 

@@ -269,7 +269,7 @@ async fn answer(
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;
         let reply = |payment: Checked| match payment {
-            Ok(content) => replies.next().map(|reply| outcome(content, reply)),
+            Ok(content) => replies.next().map(|reply| outcome(&payments, content, reply)),
             Err(refusal) => Some(refused(&refusal)),
         };
         Ok(response(request.into_iter().filter_map(reply)))
@@ -286,12 +286,15 @@ fn fates(requests: &[Vec<Checked>], replies: &[Vec<Reply>]) -> impl Iterator<Ite
 }
 
 /// That of a payment that has asked for `content`.
-fn outcome(content: ContentHash, reply: Reply) -> api::Outcome {
+fn outcome(payments: &Payments, content: ContentHash, reply: Reply) -> api::Outcome {
     match reply {
-        Ok(Outcome::Recorded(record)) => match Reason::of(record.verdict) {
-            None => saved(record.position, record.verdict.content() != Some(content)),
-            Some(reason) => cancelled(reason),
-        },
+        Ok(Outcome::Recorded(record)) => {
+            let outcome = match Reason::of(record.verdict) {
+                None => saved(record.position, record.verdict.content() != Some(content)),
+                Some(reason) => cancelled(reason),
+            };
+            api::Outcome { exposed: payments.exposure.has(record.position), ..outcome }
+        }
         Ok(Outcome::SavedEarlier(position)) => saved(position, true),
         Ok(Outcome::CancelledEarlier) => cancelled(Reason::Cancellation),
         Err(refusal) => refused(&refusal),

@@ -22,6 +22,7 @@ use super::inbound::{self, Inbound};
 use super::trace;
 use crate::clock::{self, Confirmation};
 use crate::epochs::{Epochs, Known};
+use crate::notice::Notice;
 use crate::reading::Inlet;
 use crate::status::StatusBoard;
 use crate::witnessing::Keeper;
@@ -63,6 +64,7 @@ pub(crate) fn begin(
         start: Instant::now(),
         confirmation: board.confirmation.subscribe(),
         reading: outlet.reading.clone(),
+        notice: outlet.notice.clone(),
         mesh: outlet.mesh.clone(),
         epochs: outlet.epochs.clone(),
         known: outlet.epochs.watch_known(),
@@ -117,6 +119,7 @@ struct Driver {
     clients: mpsc::Receiver<Input>,
     testimony: watch::Receiver<Option<Testimony>>,
     reading: Inlet,
+    notice: watch::Sender<Option<Notice>>,
     mesh: Mesh,
     /// The orderer's epoch.
     epoch: u64,
@@ -254,6 +257,9 @@ impl Driver {
             tracing::info!(block = summary.block.0, "voting");
         }
         self.state = summary.state;
+        if summary.state == VotingState::Voting && !summary.has_ended {
+            self.notice.send_replace(Some(Notice { epoch: summary.epoch, at: self.start + now }));
+        }
         // Only once, or the end of the ignoring could fall just after the start of another shunning.
         for peer in summary.ignored.iter().filter(|it| !self.ignored.contains(it)) {
             if self.missed_handover().is_none() {

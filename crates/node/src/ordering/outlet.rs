@@ -10,6 +10,7 @@ use tidelog_protocol::{Event, Outgoing, Step};
 use tokio::sync::{mpsc, watch};
 
 use crate::epochs::Epochs;
+use crate::notice::Notice;
 use crate::quota_use::QuotaUse;
 use crate::reading::Inlet;
 
@@ -24,6 +25,8 @@ pub(crate) struct Outlet {
     pub port: mpsc::UnboundedSender<Event>,
     /// Tells the port how many slots are ordered.
     pub ordered: watch::Sender<Slot>,
+    /// Tells the port what it may promise to payers.
+    pub notice: watch::Sender<Option<Notice>>,
 }
 
 impl Outlet {

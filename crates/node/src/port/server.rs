@@ -19,6 +19,7 @@ use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
 use super::{events, grpc, http};
+use crate::notice::Notice;
 use crate::reading::{Reader, ShardStores};
 use axum::extract::State;
 use axum::middleware::map_response_with_state;
@@ -48,6 +49,8 @@ pub struct Backend {
     pub events: mpsc::UnboundedReceiver<Event>,
     /// How many slots are ordered here, from the first moment on.
     pub ordered: watch::Receiver<Slot>,
+    /// What the port may promise to payers.
+    pub notice: watch::Receiver<Option<Notice>>,
     /// The node's newest durable epoch, which changes before any event of the new one.
     pub epoch: watch::Receiver<Epoch>,
     /// For the founding charter.
@@ -198,7 +201,8 @@ impl Port {
 
     /// Serves from `backend` from now on. This needs a tokio runtime.
     pub fn attach(&self, backend: Backend) {
-        let Backend { inputs, events, ordered, epoch, keychain, log, store, mirror_key } = backend;
+        let Backend { inputs, events, ordered, notice, epoch, keychain, log, store, mirror_key } =
+            backend;
         let epochs = Epochs::new(epoch.clone(), mirror_key);
         let proposals = Proposals::new(epochs.clone(), keychain, inputs.clone());
         let reader = log.clone();
@@ -226,6 +230,7 @@ impl Port {
             epochs,
             proposals,
             ordered,
+            notice,
             receipts,
             log,
             order,

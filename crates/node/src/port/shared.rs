@@ -13,6 +13,7 @@ use super::rejection::Rejection;
 use super::submissions::Submissions;
 use super::tamper::Tamper;
 use super::topic_indexes::TopicIndexes;
+use crate::notice::Notice;
 use crate::reading::{Reader, ShardStores};
 use parking_lot::RwLock;
 use prost::Message;
@@ -30,6 +31,7 @@ pub struct Services {
     pub proposals: Proposals,
     /// How many slots are ordered here. Whatever is submitted from now on gets a later one.
     pub ordered: watch::Receiver<Slot>,
+    pub notice: watch::Receiver<Option<Notice>>,
     pub receipts: Arc<Receipts>,
     pub log: Reader,
     pub order: OrderProofs,
@@ -88,7 +90,10 @@ impl Shared {
         permit: &Permit,
         from_epoch: u64,
     ) -> Result<(Handovers, ReceiptRoom), Rejection> {
-        let page = Handovers::page(&self.services()?.epochs.newest().handovers, from_epoch);
+        let services = self.services()?;
+        let mut page = Handovers::page(&services.epochs.newest().handovers, from_epoch);
+        let notice = services.notice.borrow().map(|it| it.left_in(page.epoch));
+        page.notice_ms = Some(notice.unwrap_or_default().as_millis() as u32);
         // Pages that fill the client's budget may be waiting for these very proofs, so this may take its reserve.
         let room = permit.receipt_room(2 * page.encoded_len()).await;
         Ok((page, room))

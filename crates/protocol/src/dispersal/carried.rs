@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidelog_core::{DropReason, PayerHeader, Thresholds, Timestamp};
+use tidelog_core::{Counting, DropReason, PayerHeader, Thresholds, Timestamp};
 
 use super::voter::{largest_carried, may_be_carried};
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -108,6 +108,9 @@ impl CarriedQueue {
 }
 
 /// The port may have checked the batch in the epoch before. Without votes, it would block the lane (rules X1 and H12).
+/// One for a former list of parties would get votes, and show its payments to those keys (rule Y2).
 pub(super) fn can_get_votes(cx: &Context, header: &PayerHeader, code: Thresholds) -> bool {
-    code == cx.thresholds() && may_be_carried(cx, header)
+    code == cx.thresholds()
+        && may_be_carried(cx, header)
+        && header.is_current(&Counting::of(&*cx.verifier))
 }

@@ -1,9 +1,11 @@
 //! The last block of an epoch, and the signatures that hand over from there (rules H4 and H5).
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tidelog_core::{
-    Ack, BlockNumber, Digest, FullBlock, Header, Signature, Statement, ValidatorId, ValidatorSet,
+    Ack, BlockNumber, Digest, FullBlock, Header, Parties, Signature, Statement, ValidatorId,
+    ValidatorSet,
 };
 
 use crate::context::Context;
@@ -13,7 +15,9 @@ use crate::wire::HandoverMessage;
 pub(crate) struct Ending {
     /// The last block and the next charter's hash, once a block has ordered a charter.
     ordered: Option<(BlockNumber, Digest)>,
-    /// This validator's, once it has the last block.
+    /// Since when this process has had the last block.
+    ended_at: Option<Duration>,
+    /// This validator's, once it has the last block and its notice is over.
     signature: Option<Signature>,
     /// A signature may come before the block that it is on.
     unverified: BTreeMap<ValidatorId, Signature>,
@@ -49,11 +53,19 @@ impl Ending {
         }
     }
 
-    /// Signs if `head` is the last block. Returns q signatures on it, once it has them.
-    pub fn drive(&mut self, cx: &mut Context, head: &FullBlock) -> Option<Vec<Ack>> {
+    /// Signs if `head` is the last block, but only after a notice unless the charter is known to
+    /// keep the parties (rule Y8). Returns q signatures on it, once it has them.
+    pub fn drive(
+        &mut self,
+        cx: &mut Context,
+        head: &FullBlock,
+        keeps_parties: bool,
+    ) -> Option<Vec<Ack>> {
         let (_, charter) = self.ordered.filter(|(last, _)| *last == head.block.number)?;
         let statement = Statement::Handover { block: head.block.hash(), charter };
-        if self.signature.is_none() {
+        let ended_at = *self.ended_at.get_or_insert(cx.now());
+        if self.signature.is_none() && (keeps_parties || cx.env.reached(ended_at + Parties::NOTICE))
+        {
             self.signature = Some(cx.signer.sign(&statement));
             self.resend(cx, cx.env.everyone());
         }

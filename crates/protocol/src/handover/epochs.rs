@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_core::{
     Ack, ApprovedCharter, Charter, Digest, Epoch, FullBlock, Handover, HandoverError,
-    HandoverProof, Keychain, ValidatorId, ValidatorSet,
+    HandoverProof, Keychain, ValidatorId, ValidatorSet, Verifier,
 };
 
 use crate::backoff::Backoff;
@@ -102,6 +102,12 @@ impl Epochs {
     /// The charter with this `hash`, if that is stored and may be ordered.
     pub fn charter(&self, hash: &Digest) -> Option<&Arc<ApprovedCharter>> {
         self.charters.get(hash).map(|(approved, _)| approved)
+    }
+
+    /// Whether the charter with this `hash` is stored, and has the present epoch's parties.
+    pub fn keeps_parties(&self, hash: &Digest) -> bool {
+        let list = |it: &Charter| it.signers().rules().parties.changed_in();
+        self.charters.get(hash).is_some_and(|(_, it)| list(it) == list(&self.present.charter))
     }
 
     /// Stores a charter if it may be ordered. Its keys are checked only the first time that it comes.

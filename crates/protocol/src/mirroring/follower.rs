@@ -296,6 +296,7 @@ impl Ordering for Follower {
         let head = self.head().block;
         Summary {
             origin: tidelog_core::Digest::ZERO,
+            has_ended: false,
             left_over: Vec::new(),
             epoch: self.epoch(),
             state: VotingState::Mirroring,

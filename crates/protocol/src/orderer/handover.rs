@@ -93,7 +93,7 @@ impl Orderer {
         let Self { cx, owner, ledger, ending, epochs: Some(epochs), .. } = self else { return };
         let Some(charter) = ending.charter() else { return };
         owner.charter = None;
-        if let Some(signatures) = ending.drive(cx, ledger.head()) {
+        if let Some(signatures) = ending.drive(cx, ledger.head(), epochs.keeps_parties(&charter)) {
             epochs.prove(ledger.head(), &charter, signatures);
         }
     }

@@ -538,6 +538,7 @@ impl Ordering for Orderer {
         Summary {
             epoch: self.cx.epoch(),
             origin: self.cx.origin,
+            has_ended: self.ending.last_block().is_some_and(|last| last <= self.head()),
             left_over: self.left_over(),
             state: match self.has_seat() {
                 true => self.recovery.state(self.head()),

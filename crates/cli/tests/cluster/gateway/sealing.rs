@@ -13,6 +13,7 @@ use tidelog_gateway::api::{Payment, State, SubmitRequest, TransactionRequest};
 
 use super::handovers::Load;
 use super::harness::*;
+use super::network::Network;
 use super::thieves::steal;
 use crate::harness::Cluster;
 
@@ -34,7 +35,7 @@ fn receipt(answer: &Value) -> Receipt {
 }
 
 /// Makes a view key for `party` in `folder`, and returns the flags of a charter that lists it.
-fn new_key(cluster: &Cluster, party: &str, folder: &str) -> [String; 2] {
+pub fn new_key(cluster: &Cluster, party: &str, folder: &str) -> [String; 2] {
     ["--party".into(), cluster.ok(&["view-key", "new", party, "--dir", folder]).trim().into()]
 }
 
@@ -195,35 +196,43 @@ async fn a_thiefs_broken_payments_use_up_no_key_and_do_not_stop_the_spare() {
     assert_eq!(Vec::from_iter(read), ["10", "11"]);
 }
 
-/// A running cluster whose founders list no parties.
-fn in_the_clear() -> Cluster {
-    let mut cluster = Cluster::created(4);
+pub fn remove_parties(cluster: &Cluster) {
     let file = cluster.path(".tidelog/cluster.toml");
     let mut founding: toml_edit::DocumentMut = fs::read_to_string(&file).unwrap().parse().unwrap();
     founding.remove("party").unwrap();
     fs::write(file, founding.to_string()).unwrap();
+}
+
+/// A running cluster whose founders list no parties.
+fn in_the_clear() -> Cluster {
+    let mut cluster = Cluster::created(4);
+    remove_parties(&cluster);
     cluster.start_all();
     cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_gateway_that_has_missed_the_first_list_of_parties_takes_no_payment_in_the_clear() {
+async fn a_gateway_that_has_missed_the_first_list_of_parties_sends_no_payment_in_the_clear() {
     let cluster = in_the_clear();
     fs::remove_file(cluster.path(KEYS)).unwrap();
     fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
-    let (gateway, app) = start(&cluster, &[]);
-    app.until_metric("can_pay", 1).await;
+    let network = Network::new(&cluster, "relayed.toml").await;
+    let (gateway, app) = start(&cluster, &["--cluster", "relayed.toml"]);
+    app.pay("early", "", "VISIBLE").await;
     pause(gateway.0.id());
     let flags = ["payer-0", "payer-1"].map(|it| new_key(&cluster, it, &format!(".tidelog/{it}")));
     cluster.change_charter(&Vec::from_iter(flags.iter().flatten().map(String::as_str)));
 
     (0..4).for_each(|node| pause(cluster.process_id(node)));
     gateway.signal(Signal::CONT);
-    let (status, why) = send(app.post("late", "?topic=payer-1", "10")).await;
-    assert!(status == 503 && why.to_string().contains("whether it must seal"), "{status}: {why}");
-    assert_eq!(app.metric("pending").await, 0);
-    (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
-    assert_eq!(app.pay("late", "?topic=payer-1", "10").await["readers"], json!(["payer-1"]));
+    let resume = async {
+        app.until_metric("pending", 1).await;
+        (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
+    };
+    let (answer, ()) = tokio::join!(app.pay("late", "?topic=payer-1", "MARKER"), resume);
+    assert_eq!((&answer["readers"], &answer["exposed"]), (&json!(["payer-1"]), &Value::Null));
+    let was_sent = |text| network.sent().iter().any(|it| holds(it, text));
+    assert!(was_sent("VISIBLE") && !was_sent("MARKER"));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -244,8 +253,6 @@ async fn a_cluster_that_pays_in_the_clear_seals_from_the_charter_that_lists_part
     let flags =
         Vec::from_iter(names.flat_map(|it| new_key(&cluster, it, &format!(".tidelog/{it}"))));
     cluster.change_charter(&Vec::from_iter(flags.iter().map(String::as_str)));
-    // Until it has heard of the charter, its lease lets it pay in the clear for up to 5 s (rule Y2).
-    app.until_metric("epoch", 1).await;
     assert_eq!(app.pay("sealed", "?topic=bob", "MARKER").await["readers"], json!(["bob"]));
     let paid = load.end().await;
     let (_other, other) = start_in(&cluster, "other", 1, &OTHER_FIRM);

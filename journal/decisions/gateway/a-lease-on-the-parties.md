@@ -1,0 +1,30 @@
+# A lease on the list of parties
+
+## The problem
+
+Whoever is sent a batch can read it with the keys that it is sealed for, whether or not it counts. A gateway that is paused or cut off cannot tell a handover from the lack of news, and so [went on sending for the former list](../../bugs/gateway/payment-sent-for-a-former-list.md). It must know that its list is in force before the bytes leave, and paying must not get slower for that.
+
+## What is possible
+
+Without clocks, a gateway must hear from a quorum between taking a payment and sending it. If it hears from fewer, those may be the liars and the cut-off, and the others may have handed over. So one round trip is the least, and only a clock can remove that.
+
+| option | wait for an ordinary payment | why not |
+| --- | --- | --- |
+| A barrier for each request or batch | one more save | It doubles both the latency and the slots. |
+| Ask a quorum before each upload | one round trip | It costs n requests for each batch, and a gateway with `--via` would still need the barrier. |
+| The carrier confirms before the upload | one round trip | The carrier is the very node that may be cut off or lie. |
+| Upload under a one-time key, and release that after the proof | one round trip | It hides only the time of a large upload, and needs a new format. |
+| A lease, and `charter submit` waits until it has ended | none | The handover would be in force while the lease still runs. It only renames the hole. |
+| A lease, and validators delay their vote on the charter | none | The log would not pause, but no order proof would show that no charter is waiting. Busy gateways and those with `--via` would get no lease from the log. |
+| **A lease, and validators delay their signature on the handover** | none | It was chosen. The log pauses for 2 s at each change of the parties. |
+
+With the chosen one, any proof that the epoch had not ended at some moment is a lease for 2 s from then. A busy gateway gets those for nothing, from the order proofs of its own batches. A quiet one asks the validators, which takes no slot. One that reaches no quorum orders a barrier.
+
+## Details that matter
+
+- **The check is at the upload.** Our first plan was to keep it where requests are taken. A gateway would then refuse payments whenever the log stands still, and would still upload its pending ones to anybody, at any later time.
+- **The port promises from the ordering thread's last look,** and not from the present. So a paused thread cannot make it promise too much.
+- **The gateway's clock advances by the steady clock or the wall clock,** whichever has run further, since the steady one misses a machine's sleep.
+- **Voters do not refuse a batch for a former list.** Owners of 0.4.0 seal those again, and their lanes would stand still for good. It would gain nothing against a liar, who has the bytes and can publish them as a plain transaction.
+- **Beside validators of 0.4.0,** an answer without `notice_ms` counts as a full notice. The promise then holds from 2 s after the handover, and nothing waits.
+- **`exposed` is a field of its own.** An empty `readers` would have said the same of a payment in the clear, but applications use that list to see that their payee can open the payment.
