@@ -109,6 +109,11 @@ impl Instance {
         self.view() > View(0) || self.has_voted()
     }
 
+    /// Whether it has sent its view change in the current view.
+    pub fn has_stopped(&self) -> bool {
+        self.state.stopped
+    }
+
     /// Whether it has voted in the current view.
     pub fn has_voted(&self) -> bool {
         self.current.voter.has_voted()
@@ -403,7 +408,7 @@ impl Instance {
         waiting.for_each(|proposer| proposer.certify_early_tips(cx, lanes, &self.state.new_view));
     }
 
-    /// Proposes the dictated cut, or else all that is certified and the `early` tips,
+    /// Proposes the dictated cut, or else what is certified and the `early` tips,
     /// with a `leader` to follow. `which` says what claims to verify first. A leader that doubts its clock has no fresh
     /// cut to offer, and leaves its view, which makes everybody leave it (rule T4).
     pub fn propose(
@@ -421,11 +426,7 @@ impl Instance {
                 let timestamp = match (self.leader(), cx.clock.believed()) {
                     (None, _) => Timestamp::NONE,
                     (Some(_), Some(timestamp)) => timestamp,
-                    (Some(_), None) => {
-                        // The others must enter this view to leave it, and no proposal takes them.
-                        self.send_new_view(cx, &everyone);
-                        return self.leave_view(cx, true);
-                    }
+                    (Some(_), None) => return self.leave_view(cx, true),
                 };
                 let Certified { tips: certified, certificates, unverified } =
                     lanes.certified(cx, &everyone, which);
@@ -458,6 +459,10 @@ impl Instance {
         let Some(winner) = self.current.election.winner(cx) else { return };
         if !self.state.stopped {
             self.stop(cx, winner);
+            // The others must enter this view to leave it, and its leader may have told only some.
+            if self.leader().is_some() {
+                self.send_new_view(cx, &cx.env.everyone());
+            }
         }
         let next = self.view().next();
         let mut to = match everybody || !cx.rules().has_leader(next) {

@@ -210,6 +210,14 @@ impl Agreement {
         self.undecided().iter().filter_map(|it| self.instances.get(it)?.early_since()).min()
     }
 
+    /// The same for the proposals with an unproven tip of an owner that it ignores.
+    pub fn refuted_since(&self, cx: &Context, lanes: &Lanes) -> Option<Duration> {
+        let is_refuted = |tip: &Tip| !cx.env.listens_to(tip.lane) && !lanes.is_proven(tip);
+        let open = self.undecided().into_iter().filter_map(|it| self.instances.get(&it));
+        open.filter_map(|it| it.early_since().filter(|_| it.proposed().iter().any(is_refuted)))
+            .min()
+    }
+
     /// Helps such proposals on with the certificates, if they have all come.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
         self.instances.values_mut().for_each(|it| it.certify_early_tips(cx, lanes));
@@ -227,9 +235,9 @@ impl Agreement {
 
     fn leave_if_abandoned(&mut self, cx: &mut Context, number: BlockNumber) {
         let (view, _) = self.view(cx, number);
-        if self.is_abandoned(cx, number, view) {
-            // A leader that is passed over too cannot be relied on to open its view.
-            let everybody = self.is_abandoned(cx, number, view.next());
+        // A leader that is passed over too cannot be relied on to open its view.
+        let everybody = self.is_abandoned(cx, number, view.next());
+        if self.is_abandoned(cx, number, view) || (everybody && self.has_stopped(number)) {
             self.instance(cx, number).leave_view(cx, everybody);
         }
     }
@@ -295,6 +303,11 @@ impl Agreement {
     /// Whether waiting to propose would gain nothing: others have proposed, or a lock dictates the cut.
     pub fn is_pressing(&self, number: BlockNumber) -> bool {
         self.instances.get(&number).is_some_and(Instance::has_voted) || self.is_dictated(number)
+    }
+
+    /// Whether this validator has sent its view change in the instance's current view.
+    pub fn has_stopped(&self, number: BlockNumber) -> bool {
+        self.instances.get(&number).is_some_and(Instance::has_stopped)
     }
 
     /// Whether a lock dictates the cut of the instance's current view.

@@ -33,6 +33,8 @@ pub(crate) struct Lanes {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Claims {
     All,
+    /// At most so many, of which each lane has an equal share, from its lowest on (rule V8).
+    Lowest(usize),
     /// Those of the batches that it has not voted for, without which it cannot vouch (rule L5).
     Needed,
     /// None, so that it may be unable to vote for its own proposal (rule V8).
@@ -64,6 +66,17 @@ fn is_usable(
     (head, fences): (BlockNumber, &Fences),
 ) -> bool {
     certificate.counts(cx.thresholds(), fences) && !cx.is_expiring(&certificate.header.nonce, head)
+}
+
+/// At `most` so many of `tips`, which come lane by lane and highest first. Lanes take turns, each
+/// from its lowest on.
+fn lowest(tips: &[Tip], most: usize) -> Vec<Tip> {
+    let lanes = tips.chunk_by(|a, b| a.lane == b.lane);
+    let mut turns = Vec::from_iter(lanes.flat_map(|lane| lane.iter().rev().enumerate()));
+    turns.sort_by_key(|(turn, _)| *turn);
+    let mut picked = Vec::from_iter(turns.into_iter().take(most).map(|(_, tip)| *tip));
+    picked.sort_by_key(|tip| tip.lane);
+    picked
 }
 
 impl Lanes {
@@ -259,6 +272,12 @@ impl Lanes {
         tip.id() <= self.lanes[tip.lane.index()].voter.ordered.id()
     }
 
+    /// Whether `tip` is ordered, or has a certificate that is verified.
+    pub fn is_proven(&self, tip: &Tip) -> bool {
+        let held = self.lanes[tip.lane.index()].certificates.of(tip);
+        self.is_ordered(tip) || held.is_some_and(|it| it.verified)
+    }
+
     /// The batches of `lane` that follow those with certificates and have its own vote, lowest first.
     /// Ticks are left out. Nobody waits for one, and an idle lane's link may have become slow since its last.
     /// They end before a leaver's piece, which may have expired. Each comes with its length.
@@ -294,16 +313,18 @@ impl Lanes {
         let has_vote = |tip: &Tip| {
             self.lanes[tip.lane.index()].voter.voted(tip.id()).is_some_and(|it| it.0 == tip)
         };
-        let tips = self.chains(lanes).map(|held| held.tip);
-        let is_picked = |tip: &Tip| match which {
-            Claims::All => true,
-            Claims::Needed => !has_vote(tip),
-            Claims::None => false,
+        let claims = Vec::from_iter(self.chains(lanes).filter(|it| !it.verified).map(|it| it.tip));
+        let picked = match which {
+            Claims::All => claims,
+            Claims::Lowest(most) => lowest(&claims, most),
+            Claims::Needed => claims.into_iter().filter(|tip| !has_vote(tip)).collect(),
+            Claims::None => Vec::new(),
         };
-        self.verify_claims(cx, tips.filter(is_picked).collect());
+        self.verify_claims(cx, picked);
     }
 
-    /// How far each of `lanes` is certified, once `which` claims have been verified.
+    /// How far each of `lanes` is certified, once `which` claims have been verified. The claims that
+    /// [`Claims::Lowest`] has left over are not trusted, and so end their lanes.
     pub fn certified(
         &mut self,
         cx: &mut Context,
@@ -311,9 +332,21 @@ impl Lanes {
         which: Claims,
     ) -> Certified {
         self.verify_chains(cx, lanes, which);
-        let (verified, claims): (Vec<_>, Vec<_>) = self.chains(lanes).partition(|it| it.verified);
+        let (mut tips, mut relied_on) = (Vec::new(), Vec::new());
+        for lane in lanes.iter() {
+            let mut chain = Vec::from_iter(self.lanes[lane.index()].certificates.chain());
+            if let Claims::Lowest(_) = which
+                && let Some(lowest_claim) = chain.iter().rposition(|it| !it.verified)
+            {
+                chain.drain(..=lowest_claim);
+            }
+            tips.extend(chain.first().map(|it| it.tip));
+            relied_on.append(&mut chain);
+        }
+        let (verified, claims): (Vec<_>, Vec<_>) =
+            relied_on.into_iter().partition(|it| it.verified);
         Certified {
-            tips: lanes.iter().filter_map(|lane| self.claim(lane)).copied().collect(),
+            tips,
             certificates: verified.iter().map(|held| held.certificate.clone()).collect(),
             unverified: claims.iter().map(|held| held.tip.lane).collect(),
         }

@@ -46,7 +46,14 @@ impl Views<'_> {
         let certified = Vec::from_iter(lanes.claimed().copied());
         let open = |instance| {
             let (view, leaders) = (agreement.view(cx, instance).0, agreement.leaders()[&instance]);
-            OpenView { instance, view, leaders, is_dictated: agreement.is_dictated(instance) }
+            let has_stopped = agreement.has_stopped(instance);
+            OpenView {
+                instance,
+                view,
+                has_stopped,
+                leaders,
+                is_dictated: agreement.is_dictated(instance),
+            }
         };
         let views: Vec<_> = agreement.undecided().into_iter().map(open).collect();
         let leaders = agreement.leaders().values().flatten().copied().collect();
@@ -58,7 +65,10 @@ impl Views<'_> {
         if agreement.early_since().is_some_and(|since| policy.votes_are_late(&mut cx.env, since)) {
             agreement.certify_early_tips(cx, lanes);
         }
-        if agreement.early_since().is_some_and(|since| policy.withdraws(&mut cx.env, since)) {
+        let refuted_since = agreement.refuted_since(cx, lanes);
+        if refuted_since.is_some_and(|since| policy.withdraws_refuted(&mut cx.env, since))
+            || agreement.early_since().is_some_and(|since| policy.withdraws(&mut cx.env, since))
+        {
             agreement.withdraw(cx);
         }
         let at_work = views.iter().filter_map(|it| agreement.view(cx, it.instance).1);
@@ -80,14 +90,21 @@ impl Views<'_> {
         policy.on_uncertified(&cx.env, &Vec::from_iter(uncertified));
     }
 
+    fn trusts_claims(cx: &Context, policy: &Policy, view: View) -> bool {
+        cx.rules().has_leader(view) && policy.trusts_claims(&cx.env)
+    }
+
     /// The claims that a proposer in `view` must verify.
     fn claims_in(cx: &Context, policy: &Policy, view: View) -> Claims {
-        let may_trust = cx.rules().has_leader(view);
-        match may_trust && policy.trusts_claims(&cx.env) {
+        match Self::trusts_claims(cx, policy, view) {
             true if policy.spares_own_vote(&cx.env) => Claims::None,
             true => Claims::Needed,
-            false => Claims::All,
+            false => Self::claims_without_trust(cx, policy),
         }
+    }
+
+    fn claims_without_trust(cx: &Context, policy: &Policy) -> Claims {
+        policy.most_to_verify(&cx.env).map_or(Claims::All, Claims::Lowest)
     }
 
     /// Verifies the claims that its next proposal or vote will rest on.
@@ -100,12 +117,11 @@ impl Views<'_> {
         let needs_all = |number: BlockNumber| {
             let (view, leader) = agreement.view(cx, number);
             let is_next = view == View(0) && agreement.leaders()[&number][1] == cx.me();
-            (leader.is_none_or(|it| it == cx.me())
-                && Self::claims_in(cx, policy, view) == Claims::All)
+            (leader.is_none_or(|it| it == cx.me()) && !Self::trusts_claims(cx, policy, view))
                 || (is_next && policy.expects_view_change(&cx.env))
         };
         let which = if agreement.undecided().into_iter().any(needs_all) {
-            Claims::All
+            Self::claims_without_trust(cx, policy)
         } else {
             Claims::Needed
         };

@@ -22,7 +22,7 @@ use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::outage::Outage;
 use super::overload::Overload;
-use super::parameters::ordering::overload::RESPITE;
+use super::parameters::ordering::overload::{RESPITE, STRAIN_WITHOUT_TRUST, VERIFIED_PER_LANE};
 use super::parameters::ordering::views::{LEAD, VOTE_DELAY};
 use super::proof_sources::ProofSources;
 use super::ticker::Ticker;
@@ -110,7 +110,7 @@ impl Policy {
     pub fn on_block(&mut self, env: &Env, block: &FullBlock) {
         let has_only_ticks = block.headers.iter().map(|it| it.beat().is_some()).min();
         has_only_ticks.inspect(|only| self.links.on_ordered(env, *only));
-        self.batch_timer.strain = self.offers.peers.strain(env);
+        self.batch_timer.strain = self.strain(env);
         self.batch_timer.on_block(env, block, has_only_ticks == Some(true));
         self.offers.peers.on_block(env, block);
         self.acks.on_block(env, block);
@@ -298,7 +298,13 @@ impl Policy {
 impl Policy {
     pub fn on_launched(&mut self, env: &mut Env, votes: &impl Votes, header: &Header) {
         self.offers.on_launched(env, &self.links, votes, header);
-        self.batch_timer.strain = self.offers.peers.strain(env);
+        self.batch_timer.strain = self.strain(env);
+    }
+
+    /// The voters' queues do not show the work of a leader that must verify every certificate.
+    fn strain(&self, env: &Env) -> f64 {
+        let burdens_leader = Overload::is_recent(env) && !self.trusts_claims(env);
+        self.offers.peers.strain(env).max(if burdens_leader { STRAIN_WITHOUT_TRUST } else { 1.0 })
     }
 
     pub fn next_offer(&mut self, env: &mut Env, votes: &impl Votes) -> Option<PlannedOffer> {
@@ -394,6 +400,12 @@ impl Policy {
         self.early_tips.trusts_claims(env)
     }
 
+    /// How many certificates a proposer that trusts none may verify at a time, if there is a limit.
+    /// It is at least one for each lane.
+    pub fn most_to_verify(&self, env: &Env) -> Option<usize> {
+        Overload::is_recent(env).then_some(VERIFIED_PER_LANE * env.thresholds.n)
+    }
+
     /// Whether the first leader is so late that the next should get ready.
     pub fn expects_view_change(&self, env: &Env) -> bool {
         let timeout = self.view_timer.timeout(env, &self.links);
@@ -413,6 +425,13 @@ impl Policy {
     pub fn withdraws(&mut self, env: &mut Env, since: Duration) -> bool {
         let timeout = self.view_timer.timeout(env, &self.links);
         self.early_tips.withdraws(env, since.max(self.outage.held_at), timeout)
+    }
+
+    /// The same if the owner of such a tip has been caught lying, so that no help is to be expected.
+    pub fn withdraws_refuted(&mut self, env: &mut Env, since: Duration) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        let is_late = self.early_tips.are_late(env, since.max(self.outage.held_at), timeout);
+        is_late.then(|| self.early_tips.on_withdrawn(env)).is_some()
     }
 
     /// A fresh cut is being proposed in `view`. Returns the leader for it to name.

@@ -50,6 +50,11 @@ impl Overload {
         env.overloaded_until = env.overloaded_until.max(*until);
     }
 
+    /// Whether time is short, or was a moment ago. Slow processors are idle too while no block comes.
+    pub fn is_recent(env: &Env) -> bool {
+        !env.overloaded_until.is_zero() && env.now < env.overloaded_until + AFTERMATH
+    }
+
     pub fn is_own(&self, env: &Env) -> bool {
         self.until.get(env.me.index()).is_some_and(|until| env.now < *until)
     }

@@ -16,6 +16,8 @@ use crate::wire::Leaders;
 pub(crate) struct OpenView {
     pub instance: BlockNumber,
     pub view: View,
+    /// Whether this validator has sent its view change, and waits for the next view to open.
+    pub has_stopped: bool,
     pub leaders: Leaders,
     /// Whether a lock from an earlier view dictates its cut.
     pub is_dictated: bool,
@@ -38,6 +40,7 @@ impl Unfit<'_> {
         // Or to one that answers every ping, but so late that its proposal and its two certificates cannot come in time.
         let is_too_far = self.links.round_trip(leader) > self.timeout * 2 / 3;
         (view > 0 && (has_failed || is_too_far))
+            || !self.env.listens_to(leader)
             || self.links.has_gone_silent(self.env, leader)
             || self.links.is_too_thin_to_lead(leader)
     }
@@ -51,6 +54,8 @@ impl Unfit<'_> {
             let over = views.iter().take_while(|it| is_left(it) || self.leads(it, view));
             // Most instances never come to their later views.
             let is_reached = |it: &&OpenView| match view.checked_sub(it.view.0 as usize) {
+                // A withdrawal ends a view without any complaint.
+                Some(1) if it.has_stopped => true,
                 Some(1..) => complaints.covers(env, view - 1, it.instance),
                 ahead => ahead.is_some(),
             };

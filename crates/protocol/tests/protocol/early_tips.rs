@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Header, Height, View};
+use tidelog_protocol::Input;
 use tidelog_protocol::wire::{
     AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
 };
@@ -117,21 +118,40 @@ fn a_claim_that_it_has_proposed_is_shown_to_a_voter_that_asks_and_is_not_withdra
     assert!(!solo.wait(TIMEOUT * 3 / 4).has_view_change());
 }
 
+fn false_claim(header: Header) -> AvailabilityCertificate {
+    let votes = certificate(opening(1, 1)).votes;
+    AvailabilityCertificate { votes, ..certificate(header) }
+}
+
 #[test]
 fn a_false_claim_is_shown_to_nobody_and_costs_one_withdrawal_and_its_owners_standing() {
-    let false_claim = |header| {
-        let votes = certificate(opening(1, 1)).votes;
-        AvailabilityCertificate { votes, ..certificate(header) }
-    };
     let (mut solo, _) = proposing_on(false_claim);
     let answers = solo.say_in(3, 1, ViewMessage::WantCut(set(&[2])));
     assert!(!any!(answers.said(), ViewMessage::Cut(_, shown) if !shown.is_empty()));
     assert_eq!(solo.ignored(), vec![2]);
-    assert!(solo.wait(TIMEOUT * 3 / 4).has_view_change());
+    assert!(answers.has_view_change(), "its votes are late by now, and no certificate will come");
 
     let other = chain(3, 1, 1)[0];
     solo.decide(3, &cut(0), &[]);
     solo.make_offer(empty_offer(other));
     let answers = solo.tell(3, DispersalMessage::Certified(false_claim(other)));
     assert_eq!((proposed(&answers), solo.ignored()), (None, vec![2, 3]));
+}
+
+#[test]
+fn an_overloaded_leader_that_trusts_nobody_verifies_and_proposes_a_backlog_in_equal_parts() {
+    let mut solo = Solo::with(with_leaders());
+    solo.tell(3, DispersalMessage::Certified(false_claim(opening(3, 1))));
+    assert_eq!(solo.ignored(), [3]);
+    solo.input(Input::Busy(SECOND));
+    for (lane, length) in [(1, 2), (2, 20)] {
+        for header in chain(lane, 1, length) {
+            solo.send(lane, DispersalMessage::Certified(certificate(header)));
+        }
+    }
+    let answers = solo.wait(2 * INSTANT);
+    let cuts = answers.said().filter_map(|it| find!([it], ViewMessage::Propose(it) => it));
+    let tips = cuts.map(|it| &it.compact.as_ref().unwrap().tips);
+    let heights = tips.map(|tips| Vec::from_iter(tips.iter().map(|it| it.1.height.0)));
+    assert_eq!(Vec::from_iter(heights), [[2, 12], [2, 20]], "an opening needs no certificate");
 }

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Signature, Statement, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
-    Complaint, ComplaintReport, DispersalMessage, LedgerMessage, LinkMessage, Message,
-    QuorumCertificate, RoundTrips, ViewChange, ViewMessage,
+    AvailabilityCertificate, Complaint, ComplaintReport, DispersalMessage, LedgerMessage,
+    LinkMessage, Message, QuorumCertificate, RoundTrips, ViewChange, ViewChangeCertificate,
+    ViewMessage,
 };
 
 use tidelog_protocol::Input;
@@ -441,4 +442,34 @@ fn any_message_answers_a_roll_call() {
     solo.wait(2 * MOMENT);
     solo.propose_in(5, 1, &cut(1));
     assert_eq!(complaint(&solo.wait(2 * MOMENT)), None);
+}
+
+#[test]
+fn after_a_withdrawal_it_does_not_wait_for_a_next_leader_that_it_ignores() {
+    let mut solo = follower_of(2);
+    let forged = AvailabilityCertificate { header: opening(3, 1), ..certificate(opening(2, 1)) };
+    solo.tell(1, DispersalMessage::Certified(forged));
+    assert_eq!(solo.ignored(), [1]);
+    let vote = signer(2).vote(&Statement::ViewChange {
+        instance: BlockNumber(5),
+        view: View(0),
+        lock: None,
+    });
+    let withdrawal = Box::new(ViewChange { coin: None, lock: None, vote });
+    let answers = solo.say_in(5, 2, ViewMessage::ViewChange(withdrawal));
+    assert_eq!(told(&answers), set(&[1]));
+    assert_eq!(complaint(&solo.wait(Duration::ZERO)).or(complaint(&answers)), Some([0, 5, 0]));
+    complain_of(&mut solo, 2, [0, 5, 0]);
+    assert_eq!(told(&complain_of(&mut solo, 3, [0, 5, 0])), set(&[2, 3]));
+}
+
+#[test]
+fn whoever_leaves_a_later_leader_view_shows_everybody_the_way_into_it() {
+    let mut solo = Solo::with(with_leaders());
+    let votes = vec![(None, votes(&OTHERS, leaving(0, None)))];
+    solo.enter(1, 1, ViewChangeCertificate { votes, lock: None });
+    complain_of(&mut solo, 2, [1, 1, 0]);
+    let answers = complain_of(&mut solo, 3, [1, 1, 0]);
+    let is_new_view = |message: &Message| matches!(message, Message::Agreement(it) if matches!(it.body, ViewMessage::NewView(_)));
+    assert!(answers.sent().any(|it| is_new_view(&it.message) && it.to == set(&OTHERS)));
 }

@@ -1,11 +1,13 @@
 //! How long a certificate waits for its block on four continents: the most that liars can make of
 //! it, and how soon it is back to normal after a fault (rules V1 to V4).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Height, ValidatorId};
-use tidelog_protocol::wire::{Decision, DispersalMessage, LedgerMessage};
+use tidelog_core::{BlockNumber, Height, ValidatorId, View};
+use tidelog_protocol::wire::{
+    AgreementMessage, Decision, DispersalMessage, LedgerMessage, ViewMessage,
+};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Shape};
 
@@ -106,6 +108,7 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
 }
 
 /// A leader verifies their certificates only when its votes are late, and waits long before it withdraws.
+/// The next view is lost too only if the rotation gives it to one of the liars.
 #[test]
 fn owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views() {
     let liars = [3, 7, 10, 11, 14];
@@ -113,20 +116,29 @@ fn owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views() {
     let everybody = all_but(&[]);
     let calm = delays(&mut cluster, &everybody, 5 * SECOND);
     liars.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::Overclaim]));
-    let mut waits = Vec::new();
+    let (mut waits, mut led_by_honest) = (Vec::new(), BTreeSet::new());
     for owner in everybody.iter().cycle().take(3000) {
         let (request, now) = (cluster.submit_any(*owner, 100), cluster.now());
         waits.extend((!liars.contains(owner)).then_some((request, now, None)));
         let now = cluster.run_for(MOMENT / 5).now();
         let open = waits.iter_mut().filter(|it| it.2.is_none() && cluster.is_saved(it.0));
         open.for_each(|it| it.2 = Some(now - it.1));
+        for packet in cluster.overhear().iter().filter(|it| !liars.contains(&it.from.0)) {
+            let Some(AgreementMessage { instance, view, body }) = packet.agreement() else {
+                continue;
+            };
+            if *view == View(1) && matches!(body, ViewMessage::Propose(_)) {
+                led_by_honest.insert(*instance);
+            }
+            assert!(*view <= View(1) || !led_by_honest.contains(instance), "in {instance}");
+        }
     }
     let mut waits = Vec::from_iter(waits.iter().map(|it| it.2.unwrap_or(cluster.now() - it.1)));
     waits.sort_unstable();
     let [median, slow, longest] = [50, 90, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
     assert!(cluster.lies_told()["overclaim"] > 30);
     assert!(slow < calm[calm.len() - 1] + 2 * ROUND_TRIP, "{median:?}, {slow:?}");
-    assert!(longest < 2 * TIMEOUT && cluster.highest_view().0 <= 1, "{longest:?}");
+    assert!(longest < 2 * TIMEOUT && cluster.highest_view().0 <= 2, "{longest:?}");
 }
 
 /// With the liars' votes their leader needs none of the victims, who are too few to depose it. They

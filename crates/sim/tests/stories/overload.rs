@@ -120,13 +120,11 @@ fn false_claims_do_not_stop_an_overloaded_cluster() {
     assert!(waits.stall <= 6 * SECOND, "{waits:?}");
 }
 
-/// About one history in four stalls for longer, until an asynchronous view decides. This ends at the first.
 #[test]
-#[should_panic(expected = "known issue")]
 fn false_claims_stop_an_overloaded_cluster_for_six_seconds_at_most_in_every_history() {
     for seed in 0..18 {
         let waits = waits_amid_false_claims(seed);
-        assert!(waits.stall <= 6 * SECOND, "known issue: {waits:?} with seed {seed}");
+        assert!(waits.stall <= 6 * SECOND, "{waits:?} with seed {seed}");
     }
 }
 

@@ -68,6 +68,12 @@ pub mod overload {
     pub const RESPITE: Duration = ms(700);
     /// If offers then wait longer than this at a quorum's voters, batches become fewer and larger.
     pub const EASY_QUEUE: Duration = ms(200);
+    /// The next two limits hold for this long after an overload too.
+    pub const AFTERMATH: Duration = ms(10_000);
+    /// A proposer that trusts no owner verifies so many certificates at a time, for each validator.
+    pub const VERIFIED_PER_LANE: usize = 3;
+    /// While no owner is trusted, batches are as rare as if offers waited so many easy queues.
+    pub const STRAIN_WITHOUT_TRUST: f64 = 2.0;
 }
 
 pub mod senders {
