@@ -108,5 +108,5 @@ pub use settings::{Opening, Retention, Settings};
 pub use shard::ShardStore;
 pub use shard_fsck::{ShardInspection, fsck_shard};
 pub use store::Store;
-pub use turns::Turns;
+pub use turns::{AnyTime, Turns};
 pub use witness::{Lineage, Marked, Witness};

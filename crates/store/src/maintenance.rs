@@ -26,17 +26,20 @@ pub enum Maintenance {
     StartFiles,
     /// Tries again the packs that could not be read. Each try may hang for as long as the archive lets it.
     UnreadablePacks,
+    /// Reads what only a mirror keeps in its bucket, slowly and again and again, to find damage.
+    Copies,
 }
 
 impl Maintenance {
     /// A running validator needs them all.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 7] = [
         Self::Chunks,
         Self::Archive,
         Self::Shares,
         Self::Blocks,
         Self::StartFiles,
         Self::UnreadablePacks,
+        Self::Copies,
     ];
 }
 
@@ -65,6 +68,10 @@ impl Store {
                 false
             }
             Maintenance::UnreadablePacks => self.packs.access.retry_unreadable_packs(),
+            Maintenance::Copies => {
+                self.scrub_copies(turns);
+                false
+            }
             Maintenance::Chunks => {
                 self.reserve.grow(self.stored_bytes());
                 self.note_room();
@@ -108,7 +115,6 @@ impl Store {
                 let failure = self.scrub.lock().failure();
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
-                self.scrub_copies(turns);
                 let crowded =
                     [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
                 self.packs.access.probe(crowded.contains(&true));
@@ -127,7 +133,6 @@ impl Store {
         Ok(has_more)
     }
 
-    /// Reads a little of what only a mirror keeps in its bucket.
     fn scrub_copies(&self, turns: &mut dyn Turns) {
         use Section::{Handovers, Log, Proofs, Unattested};
         let packs = &self.packs;

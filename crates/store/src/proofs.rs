@@ -16,6 +16,7 @@ use crate::{
     archive::{
         name::{FOLDER_SLOTS, PackPath, Section, slots_of_folder},
         packs::Packs,
+        read_back::scrubbed_bytes,
         upload::Upload,
     },
     format::Runs,
@@ -140,7 +141,7 @@ impl Proofs {
                 self.give_up(entry.path)?;
             }
         }
-        Ok(entries.iter().map(|it| it.bytes).sum())
+        Ok(scrubbed_bytes(&entries))
     }
 
     /// Forgets a bad pack, so that its proofs are gathered again. The object stays, and readers

@@ -14,7 +14,7 @@ pub trait Turns {
 }
 
 /// For reads that use no link.
-pub(crate) struct AnyTime;
+pub struct AnyTime;
 
 impl Turns for AnyTime {
     fn is_open(&self) -> bool {

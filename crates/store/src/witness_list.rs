@@ -2,7 +2,7 @@
 //!
 //! The list is a file of its own, so that it outlasts a lost journal.
 
-use std::{collections::BTreeSet, fmt, path::Path};
+use std::{collections::BTreeSet, fmt, fs, path::Path};
 
 use crate::{Result, Site, Store, format::note};
 
@@ -20,6 +20,12 @@ impl Store {
     /// Whether the data `folder`, which may be in use, has such a list.
     pub fn has_had_a_witness(folder: &Path) -> bool {
         folder.join(PATH).exists()
+    }
+
+    /// The sites on the list in the data `folder`, which may be in use, as far as it can be read.
+    pub fn peek_witnesses(folder: &Path) -> BTreeSet<Site> {
+        let file = fs::read(folder.join(PATH)).unwrap_or_default().into();
+        note::decode(PATH, &file).ok().and_then(|it| it.0).unwrap_or_default()
     }
 
     /// Makes `sites` that list, durably.

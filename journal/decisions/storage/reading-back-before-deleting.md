@@ -43,6 +43,9 @@ no longer be dropped while the archive is down.
   needless pack for each outage.
 - A mirror's packs first spanned several segments, and each was read again for every one of them. With a
   budget of 16 MB that made 679 MB for 100. Its packs now end with their segment, as a shard's always did.
+- The new scrub first ran on the thread that copies. A slow log has tiny packs, of which one step read
+  49, so by arithmetic a distant bucket would have fallen minutes behind. It has its own thread, and a small pack
+  of proofs or of a shard counts for 100 KB.
 - An idle mirror has thousands of tiny packs for one segment, and reading them would have held up its
   copying for minutes. So it copies its new slots after every 64 packs.
 

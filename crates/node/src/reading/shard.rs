@@ -12,6 +12,7 @@ use tidelog_store::ShardStore;
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::bucket_turns::BucketTurns;
 use super::driver::{Driver, Host, Running};
 use super::relay;
 use super::shard_stores::ShardStores;
@@ -51,6 +52,11 @@ impl Shard {
         let surveying = pool("surveying", SURVEYING_THREADS)?;
         let maintained = stores.clone();
         threads.maintain(move || maintained.store.maintain())?;
+        let (scrubbed, mut turns) = (stores.clone(), BucketTurns::new(mesh.clone()));
+        threads.maintain(move || {
+            scrubbed.store.scrub(&mut turns);
+            Ok(false)
+        })?;
 
         let (entered, epochs) = watch::channel(None);
         let driver = Driver {

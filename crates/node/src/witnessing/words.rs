@@ -1,11 +1,12 @@
 //! The commands with which an operator says what a validator cannot find out (rules X18 and X19).
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::NodeId;
-use tidelog_store::{Archive, ArchiveKey, Commit, Owner, Store, Witness, durable};
+use tidelog_store::{Archive, ArchiveKey, Commit, Owner, Site, Store, Witness, durable};
 
 use super::gate::Gate;
 use super::place::Folder;
@@ -40,6 +41,10 @@ pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> 
     }
     let bucket = open_bucket(config, config.file.archive.bucket.as_deref())?;
     let sites = Arc::new(Sites::new(config, bucket)?);
+    let present = sites.present(folder.as_ref());
+    let mut known = Store::peek_witnesses(config.data());
+    known.insert(present.site());
+    let named = |place: &str| sites.named(place).map(|it| as_known(it, &known)).map_err(unusable);
     let word = match word {
         Appointment::First if Store::has_had_a_witness(config.data()) => {
             let problem = "its data folder has had a witness, so this is not its first";
@@ -48,10 +53,16 @@ pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> 
             return Err(config.refuse(problem, remedy).into());
         }
         Appointment::First => Appointment::First,
-        Appointment::Former(place) => Appointment::Former(sites.named(&place).map_err(unusable)?),
-        Appointment::Gone(place) => Appointment::Gone(sites.named(&place).map_err(unusable)?),
+        Appointment::Former(place) => Appointment::Former(named(&place)?),
+        Appointment::Gone(place) => Appointment::Gone(named(&place)?),
     };
-    Gate::new(sites.present(folder.as_ref()), sites.surroundings()).appoint(word).map_err(unusable)
+    Gate::new(present, sites.surroundings()).appoint(word).map_err(unusable)
+}
+
+/// Sites are compared as text, so a folder is spelt as the validator knows it, with or without a last slash.
+fn as_known(site: Site, known: &BTreeSet<Site>) -> Site {
+    let is_same = |it: &&Site| matches!((it, &site), (Site::Folder(one), Site::Folder(other)) if Path::new(one) == Path::new(other));
+    known.get(&site).or(known.iter().find(is_same)).cloned().unwrap_or(site)
 }
 
 /// Says for `tidelog dev` that the validators which it has `dealt` have never voted. Their witnesses are

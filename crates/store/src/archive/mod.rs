@@ -11,7 +11,7 @@ pub(crate) mod name;
 pub(crate) mod ownership;
 pub(crate) mod packs;
 mod patience;
-mod read_back;
+pub(crate) mod read_back;
 mod unreadable;
 pub(crate) mod upload;
 

@@ -6,7 +6,7 @@
 //! the catalogue hides a pack, and an archive that outlives its disk is of use at once.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     num::NonZeroUsize,
     ops::Range,
     sync::Arc,
@@ -33,6 +33,8 @@ use crate::{
 };
 
 const CACHED_PACK_BYTES: u64 = 32_000_000;
+/// Far more than are put during one download.
+const REMEMBERED_CHANGES: usize = 1024;
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
 
 /// Where in the archive a slot would be.
@@ -97,10 +99,20 @@ pub(crate) struct Packs {
 struct Cached {
     listings: LruCache<(Section, u64), Arc<Listing>>,
     packs: LruCache<PackPath, Arc<Pack>>,
-    /// Rises with each put, so that a read which raced with one is not cached.
+    /// Rises with each put, so that a read which raced with one of the same pack is not cached.
     changes: u64,
+    /// The packs of the last changes, newest first. Any earlier change may have been to any pack.
+    changed: VecDeque<PackPath>,
     /// How many bytes of packs have been put since the opening.
     uploaded: u64,
+}
+
+impl Cached {
+    /// Whether a pack that `matters` may have changed since there had been so many `changes`.
+    fn has_changed(&self, changes: u64, matters: impl Fn(&PackPath) -> bool) -> bool {
+        let count = (self.changes - changes) as usize;
+        count > self.changed.len() || self.changed.iter().take(count).any(matters)
+    }
 }
 
 impl Packs {
@@ -115,7 +127,8 @@ impl Packs {
         let access = Arc::new(Access::new(archive, ownership, losses.clone()));
         let catalogue = Catalogue::open(files, access.clone(), losses, settings)?;
         let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
-        let cached = Cached { listings, packs, changes: 0, uploaded: 0 }.into();
+        let cached =
+            Cached { listings, packs, changes: 0, changed: VecDeque::new(), uploaded: 0 }.into();
         Ok(Self { access, catalogue, files: files.clone(), cached })
     }
 
@@ -239,6 +252,7 @@ impl Packs {
     pub fn forget_contents(&self) {
         let mut cached = self.cached.lock();
         cached.changes += 1;
+        cached.changed.clear();
         cached.packs.clear();
     }
 
@@ -251,6 +265,8 @@ impl Packs {
     pub(super) fn note_put(&self, path: PackPath, bytes: u64) {
         let mut cached = self.cached.lock();
         cached.changes += 1;
+        cached.changed.push_front(path);
+        cached.changed.truncate(REMEMBERED_CHANGES);
         cached.uploaded += bytes;
         cached.packs.pop(&path);
         cached.listings.pop(&(path.section, path.name.folder()));
@@ -362,7 +378,7 @@ impl Packs {
         drop(cached);
         let listing = Arc::new(packs_among(&path, &self.access.list(&path)?));
         let mut cached = self.cached.lock();
-        if cached.changes == changes {
+        if !cached.has_changed(changes, |it| (it.section, it.name.folder()) == (section, folder)) {
             cached.listings.put((section, folder), listing.clone());
         }
         Ok(listing)
@@ -397,7 +413,7 @@ impl Packs {
         let frames = frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
         let pack = Arc::new(Pack { frames: frames.collect(), memory, is_partly_unread });
         let mut cached = self.cached.lock();
-        if cached.changes == changes {
+        if !cached.has_changed(changes, |it| *it == entry.path) {
             cached.packs.put(entry.path, pack.clone());
             let mut bytes: u64 = cached.packs.iter().map(|(_, pack)| pack.memory).sum();
             while bytes > CACHED_PACK_BYTES {

@@ -23,6 +23,12 @@ use crate::{
 /// so many.
 const PACKS_AT_ONCE: usize = 64;
 
+/// What the reading of these packs counts for in a scrub. A bucket charges for each request, so a
+/// small one counts as much as makes that 20 a second.
+pub(crate) fn scrubbed_bytes(entries: &[Entry]) -> u64 {
+    entries.iter().map(|it| it.bytes.max(100_000)).sum()
+}
+
 impl Packs {
     /// Returns once the archive has given back each of the values, so that the caller may delete
     /// its own copy. What no sound pack gives back is put first.

@@ -37,7 +37,7 @@ use crate::{
     format::Location,
     losses::Losses,
     reserve::Reserve,
-    turns::AnyTime,
+    turns::{AnyTime, Turns},
 };
 
 /// Everything that a shard keeps. All methods block, and any thread may call them. Readers wait for
@@ -201,10 +201,6 @@ impl ShardStore {
         let retried = !self.local.is_crowded() && access.retry_unreadable_packs();
         let walked = Error::unless_of_archive(catalogue.walk_on());
         let looked = Error::unless_of_archive(self.remote.look().map(|()| false));
-        if !self.local.is_crowded() && access.is_readable() && catalogue.is_complete() {
-            let read = |_, left: &mut _| self.remote.scrub(left);
-            self.scrub.lock().step(&self.files, &mut AnyTime, &[Section::Log], read);
-        }
         // Whatever would have a validator search its stores has a shard list its folders anew.
         if let Some(search) = self.losses.search_wanted() {
             self.losses.searched(search);
@@ -215,6 +211,17 @@ impl ShardStore {
         catalogue.save()?;
         self.losses.save()?;
         Ok(moved? | copied? | retried | walked? | looked?)
+    }
+
+    /// Reads a little of the archive to find damage. Call it every 100 ms or so, on another thread
+    /// than [`Self::maintain`], since many small packs take long to read.
+    pub fn scrub(&self, turns: &mut dyn Turns) {
+        let Packs { access, catalogue, .. } = &self.remote.packs;
+        if access.is_readable() && catalogue.is_complete() {
+            let turns = if access.is_remote() { turns } else { &mut AnyTime };
+            let read = |_, left: &mut _| self.remote.scrub(left);
+            self.scrub.lock().step(&self.files, turns, &[Section::Log], read);
+        }
     }
 
     /// The slots of `leaves` that are on the disk, and whose listed copies the archive has lost.

@@ -15,6 +15,7 @@ use crate::{
         catalogue::{Entry, SlotSet},
         name::{FOLDER_SLOTS, PackPath, Section},
         packs::Packs,
+        read_back::scrubbed_bytes,
         upload::Upload,
     },
     log::Archived,
@@ -142,7 +143,7 @@ impl Remote {
     /// off its end, and says how many bytes that took.
     pub fn scrub(&self, left: &mut Range<u64>) -> Result<u64> {
         let entries = self.packs.take_last(Section::Log, left)?;
-        let bytes = entries.iter().map(|it| it.bytes).sum();
+        let bytes = scrubbed_bytes(&entries);
         for entry in entries {
             let listed = entry.leaves.len();
             if self.packs.read_back(&entry)?.is_none()

@@ -209,3 +209,33 @@ fn a_chunk_is_never_missing_while_it_moves() {
     });
     assert_eq!(store.health().damaged_files, [""; 0]);
 }
+
+#[test]
+fn a_pack_is_cached_though_another_is_put_during_its_download() {
+    let disk = Arc::new(StickyDisk { disk: MemoryDisk::new(0), trap: Mutex::default() });
+    let settings = Settings { log_budget: Some(12_000), ..settings() };
+    let archive = Arc::new(FolderArchive::new(disk.clone()));
+    let (store, history) =
+        (Store::open(disk.clone(), archive, settings).unwrap().0, History::of(90, 200));
+    store.log().append(&history.entries(0..60)).unwrap();
+    tidy(&store).unwrap();
+    // The scrub rests from here on, so only the reader asks for its pack.
+    (0..20).for_each(|_| tidy(&store).unwrap());
+    store.log().append(&history.entries(60..120)).unwrap();
+    tidy(&store).unwrap();
+    let read = || drop(store.log().read(Slot(70)).unwrap());
+    disk.while_stuck_in("read archive/log/000000/000/0", read, || {
+        let uploaded = store.health().uploaded_bytes;
+        store.log().append(&history.entries(120..180)).unwrap();
+        tidy(&store).unwrap();
+        assert!(store.health().uploaded_bytes > uploaded);
+    });
+    disk.disk.fail_reads(Some(ReadFault::BadSector(pack_of(&disk.disk, 70), 0..1)));
+    read();
+    assert_eq!(store.health().archive_alarm, None, "it has read the pack again");
+}
+
+fn pack_of(disk: &MemoryDisk, slot: u64) -> String {
+    let packs = disk.files().into_keys().filter(|it| it.starts_with("archive/log/"));
+    packs.take_while(|it| it[23..36].parse::<u64>().unwrap() <= slot).last().unwrap()
+}

@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tidelog_core::{NodeId, Peer, Slot};
 use tidelog_store::{
-    ArchiveCopy, Disk, Held, Maintenance, MemoryDisk, Place, Retention, Settings, ShardStore,
-    Store, fsck_shard, rebuild,
+    AnyTime, ArchiveCopy, Disk, Held, Maintenance, MemoryDisk, Place, Retention, Settings,
+    ShardStore, Store, fsck_shard, rebuild,
 };
 
 use crate::{
@@ -325,7 +325,7 @@ fn a_shard_finds_harm_to_its_archive_though_nobody_reads_it() {
             assert!(is_clean(&machine) && store.needs_archive(Slot(0)) != is_on_disk);
             harm(&machine.disk, &machine.files_in("archive/log/")[0]);
             assert!(!is_clean(&machine));
-            (0..STEPS_TO_SCRUB).for_each(|_| shards::tidy(&store).unwrap());
+            (0..STEPS_TO_SCRUB).for_each(|_| store.scrub(&mut AnyTime));
             // Its coordinator has it fetch what it no longer lists.
             let mut lost = history.entries(0..80);
             lost.retain(|it| store.leaf(it.leaf.slot).unwrap().is_none());
@@ -336,4 +336,25 @@ fn a_shard_finds_harm_to_its_archive_though_nobody_reads_it() {
             assert!(is_clean(&machine));
         }
     }
+}
+
+#[test]
+fn a_shards_scrub_goes_on_where_it_was_before_a_start() {
+    let machine = Role::Shard.machine();
+    let machine =
+        Machine { settings: Settings { log_budget: Some(1), ..machine.settings }, ..machine };
+    let store = open_shard(&machine);
+    for entry in shards::entries_at(0..1500) {
+        store.put(0, &[entry]).unwrap();
+        shards::tidy(&store).unwrap();
+    }
+    drop(store);
+    HARMS[0](&machine.disk, &machine.files_in("archive/log/")[0]);
+    // Each run reads 1,200 of the 1,500 packs.
+    let losses = [(); 2].map(|()| {
+        let store = open_shard(&machine);
+        (0..600).for_each(|_| store.scrub(&mut AnyTime));
+        store.losses()
+    });
+    assert_eq!(losses, [0, 1]);
 }

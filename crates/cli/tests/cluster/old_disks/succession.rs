@@ -341,7 +341,8 @@ fn a_witness_that_was_copied_to_the_same_path_on_another_machine_waits_until_the
         cluster.kill(3);
 
         fs::remove_dir_all(volume.path("left-behind")).unwrap();
-        appoint(&cluster, 3, &["--gone", &volume.place("first")]);
+        // A shell completes the name of a folder with a slash.
+        appoint(&cluster, 3, &["--gone", &volume.place("first/")]);
         cluster.say_moved(3);
         assert_goes_on_without_a_recovery(&mut cluster, log);
     }
