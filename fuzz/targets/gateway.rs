@@ -75,7 +75,6 @@ static RUNNING: LazyLock<Running> = LazyLock::new(|| {
         deadline: None,
         needed_retention: Duration::ZERO,
         forgets_earlier_keys: false,
-        confirms_earlier_times: false,
     };
     let address = ([127, 0, 0, 1], 0).into();
     let listen = Listen { address, identity: None, token_file: None, applications: None };

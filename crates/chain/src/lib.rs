@@ -38,8 +38,8 @@ pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
-    Admission, Age, Backlog, Change, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, HeadStart, Horizon,
-    LONGEST_STEP, Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention,
-    Stated, retention_stated_by,
+    Admission, Age, Backlog, Change, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP,
+    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated,
+    retention_stated_by,
 };
 pub use window::WINDOW;

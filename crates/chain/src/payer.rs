@@ -17,7 +17,7 @@ use crate::policy::{
 };
 use crate::rules::{
     Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
-    Reader, Retention, Size, Stated, Writer, is_blank,
+    Reader, Retention, RunningTime, Size, Stated, Writer, is_blank,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -90,7 +90,7 @@ pub struct Payer {
     deadline: Option<Duration>,
     to_store: VecDeque<Output>,
     now: Duration,
-    running_time: Duration,
+    running: RunningTime,
     /// The running time at which it last learned of keys, or else started.
     keys_at: Duration,
     /// Its wall clock, as of the last output.
@@ -105,6 +105,7 @@ pub struct Payer {
     has_written: bool,
     back_off: BackOff,
     is_asked_to_write: bool,
+    only_reads: bool,
     /// Whether a validator has let it download a batch.
     may_read: bool,
     /// The bytes that its folder can take of other copies' batches.
@@ -138,7 +139,7 @@ impl Payer {
             deadline,
             to_store: VecDeque::new(),
             now,
-            running_time,
+            running: RunningTime::new(running_time),
             keys_at: running_time,
             clock: Timestamp::NONE,
             has_news: true,
@@ -148,6 +149,7 @@ impl Payer {
             has_written: false,
             back_off: BackOff::default(),
             is_asked_to_write: false,
+            only_reads: false,
             may_read: false,
             room: u64::MAX,
             is_wasteful: false,
@@ -192,7 +194,7 @@ impl Payer {
     /// Tells it how far back its history reaches once all output is stored, and for how many more bytes there is `room`.
     pub fn handle_folder(&mut self, now: Duration, reach: Reach, room: u64) {
         self.handle_timeout(now);
-        self.reader.horizon.follow(self.running_time, reach);
+        self.reader.horizon.follow(self.running_time(), reach);
         self.room = room;
     }
 
@@ -318,9 +320,20 @@ impl Payer {
         }
     }
 
+    /// Tells it the wall clock. From then on its running time keeps to that too, and so it must be
+    /// told about once a second.
+    pub fn handle_wall_clock(&mut self, clock: Timestamp) {
+        self.running.note_wall_clock(clock);
+    }
+
+    /// Makes it read the chain and sign nothing, as before the cut-over to this release's protocol.
+    pub fn only_read(&mut self) {
+        self.only_reads = true;
+    }
+
     /// Tells it the time. To do so too often is harmless.
     pub fn handle_timeout(&mut self, now: Duration) {
-        self.running_time += now.saturating_sub(self.now).min(LONGEST_STEP);
+        self.running.advance(now.saturating_sub(self.now));
         (self.now, self.has_news) = (now, true);
     }
 
@@ -375,7 +388,7 @@ impl Payer {
 
     /// Whether its history may lack keys that are still kept, also if it is cut off.
     pub fn is_starting(&self) -> bool {
-        self.is_starting || !self.reader.horizon.is_reached(self.running_time)
+        self.is_starting || !self.reader.horizon.is_reached(self.running_time())
     }
 
     /// The end of the chain as far as it has been read, once an empty folder knows where to begin.
@@ -385,7 +398,7 @@ impl Payer {
 
     /// How far back its history reaches.
     pub fn reach(&self) -> Reach {
-        self.reader.horizon.reach(self.running_time)
+        self.reader.horizon.reach(self.running_time())
     }
 
     /// Which keys its folder may forget.
@@ -396,18 +409,21 @@ impl Payer {
     /// For how long gateways have run on its folder, which is the clock of that folder. It grows by
     /// at most [`LONGEST_STEP`] with each input, so no leap of a clock ages a key (rule T6).
     pub fn running_time(&self) -> Duration {
-        self.running_time
+        self.running.get()
     }
 
     /// Whether it takes no key until it is [told](Self::handle_beat) of later beats.
     pub fn awaits_beats(&self) -> bool {
-        self.reader.horizon.awaits_beats(self.running_time)
+        self.reader.horizon.awaits_beats(self.running_time())
     }
 
     /// For how much longer its history is too short, if it waits for that to pass because the whole
     /// chain would not fit into its folder.
     pub fn lacks_batches_for(&self) -> Option<Duration> {
-        self.reader.horizon.lacks_batches_for(self.running_time).filter(|_| self.reach().is_cramped)
+        self.reader
+            .horizon
+            .lacks_batches_for(self.running_time())
+            .filter(|_| self.reach().is_cramped)
     }
 
     /// By how much its wall clock is ahead, if f + 1 carriers have dropped an unanswered batch for
@@ -419,7 +435,7 @@ impl Payer {
 
     /// For how much longer it can call no key new or unknown, since it lacks keys from before the chain.
     pub fn lacks_earlier_for(&self) -> Option<Duration> {
-        self.reader.horizon.lacks_earlier_for(self.running_time)
+        self.reader.horizon.lacks_earlier_for(self.running_time())
     }
 
     /// A view key that it lacks, and needs to read on or to sign. It pays nothing until it has that.
@@ -484,7 +500,7 @@ impl Payer {
     }
 
     fn is_too_short(&self) -> bool {
-        !self.is_starting && !self.reader.horizon.is_reached(self.running_time)
+        !self.is_starting && !self.reader.horizon.is_reached(self.running_time())
     }
 
     /// The download that must succeed before the history is given up, since it may lack the right to read another.
@@ -522,7 +538,7 @@ impl Payer {
         }
         if let (None, Some(tip)) = (self.tip(), self.reader.beginning()) {
             self.writer.begin(tip);
-            self.reader.horizon.follow(self.running_time, Reach::beginning_at(tip.next_slot));
+            self.reader.horizon.follow(self.running_time(), Reach::beginning_at(tip.next_slot));
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
@@ -532,18 +548,18 @@ impl Payer {
         {
             let header = proven.counted.header;
             let obstruction = self.obstruction();
-            let link = self.writer.extend(self.running_time, proven);
+            let link = self.writer.extend(self.running_time(), proven);
             let is_free = |it: &Number| self.unanswered() == 0 && self.pending().get(*it).is_some();
             self.postpone(obstruction.filter(is_free).into_iter().collect());
             if link.proof.block.timing.is_some_and(|it| it.checked) {
                 self.resigning.on_checked(self.now);
             }
-            self.reader.horizon.extend(self.running_time, link.age);
+            self.reader.horizon.extend(self.running_time(), link.age);
             self.carriers.forget_clock_reports();
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
             self.room = self.room.saturating_sub(bytes);
             if header.length > 0 {
-                self.keys_at = self.running_time;
+                self.keys_at = self.running_time();
             }
             let had_written = std::mem::replace(&mut self.has_written, link.tip.is_own);
             if self.has_written {
@@ -630,7 +646,7 @@ impl Payer {
 
     /// Signs and sends what is due.
     fn write(&mut self) {
-        if self.writer.is_struck_off() {
+        if self.writer.is_struck_off() || self.only_reads {
             return self.carriers.hang_up(&mut self.network);
         }
         self.carry();
@@ -646,14 +662,14 @@ impl Payer {
             let first = self.writer.first_unsigned();
             let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
             let signing = self.writer.sign(
-                self.running_time,
+                self.running_time(),
                 self.clock,
                 Size { bytes, count },
                 overdue.unwrap_or(0),
             );
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         } else if self.owes_idle_time() {
-            let signing = self.writer.sign_idle_time(self.running_time, self.clock);
+            let signing = self.writer.sign_idle_time(self.running_time(), self.clock);
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         }
         self.carry();
@@ -662,14 +678,14 @@ impl Payer {
     /// It needs no timeout for that, since it polls twice a second while it is idle.
     fn owes_idle_time(&self) -> bool {
         let due = |since| idle_batch_at(since, self.keys_at, self.horizon().retention());
-        self.writer.idle_since().and_then(due).is_some_and(|at| at <= self.running_time)
+        self.writer.idle_since().and_then(due).is_some_and(|at| at <= self.running_time())
     }
 
     /// Whether a key that its history lacks is new, and can be sealed if it must be. A charter may
     /// have listed parties while it was stopped, so it signs nothing in the clear unless it has asked.
     fn can_pay(&self) -> bool {
         (self.has_heard || !self.reader.cluster.rules().parties.is_empty())
-            && self.reader.horizon.is_reached(self.running_time)
+            && self.reader.horizon.is_reached(self.running_time())
             && self.lacks_earlier_for().is_none()
             && self.writer.lack().is_none()
     }

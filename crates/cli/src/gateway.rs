@@ -11,7 +11,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{KeyHolder, MemberKeys, Options, Right};
 use tidelog_core::{PayerKey, Protocol, Verifier};
 use tidelog_daemon::log::STDOUT;
-use tidelog_gateway::{Config, Gateway, Listen, Paying, SigningKey};
+use tidelog_gateway::{Config, Gateway, Listen, Paying, SigningKey, prepare_cut_over};
 use tidelog_hsm::Device;
 use tidelog_node::config::read_secret;
 use tokio::signal::unix::{SignalKind, signal};
@@ -72,7 +72,7 @@ pub struct Args {
     // journal/decisions/gateway/an-audit-log.md.
     #[arg(long, value_name = "FILE")]
     audit_log: Option<PathBuf>,
-    /// The most that its folder takes, beside an earlier release's outbox. At the limit it deletes old batches first, and then expired idempotency keys
+    /// The most that its folder takes, beside an earlier release's outbox and the idempotency keys from before protocol 5. At the limit it deletes old batches first, and then expired idempotency keys
     #[arg(long, default_value_t = 50_000, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(8..))]
     disk_mb: u32,
@@ -84,12 +84,6 @@ pub struct Args {
     /// that time which this folder lacks
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
-    /// Confirm that the log dated this account's payments rightly before the cut-over to protocol 5, so that the folder may forget old ones at once
-    // Gains that a full folder pays at once after the cut-over, and not one retention later. Off because no program
-    // can check it, and a key could be paid twice if it were false. Turn it on for the cut-over, after the check in
-    // docs/upgrading.md. See journal/bugs/gateway/two-wrong-clocks-before-the-cut-over.md.
-    #[arg(long, env = "TIDELOG_CONFIRM_EARLIER_TIMES")]
-    confirm_earlier_times: bool,
     /// The memory for payments that have no outcome yet
     #[arg(long, default_value_t = 128, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -163,11 +157,28 @@ pub async fn run(args: Args) -> Result<()> {
         () = &mut stop => return Ok(()),
         client = args.mirrors.client(&access, &cluster, options, needs, true) => client?,
     };
-    // The folder must stay as the earlier release has left it, for as long as that may be needed again.
-    if pays {
+    let paying = |(key, folder)| Paying {
+        key,
+        folder,
+        disk_bytes: disk_bytes - memo_bytes,
+        pending_bytes: u64::from(args.pending_mb) * MB,
+        deadline: args.deadline,
+        needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
+        forgets_earlier_keys: args.forget_earlier_keys,
+    };
+    if let Some(folder) = args.dir.clone().filter(|_| pays) {
+        let prepare = async {
+            let key = match &device {
+                Some(device) => SigningKey::Device(device.key().await),
+                None => SigningKey::InMemory(key.clone().expect("it is in a file or a device")),
+            };
+            prepare_cut_over(&client, paying((key, folder))).await
+        };
         tokio::select! {
+            biased;
             () = &mut stop => return Ok(()),
             _ = until_protocol(&client, Protocol::CURRENT) => {}
+            Err(error) = prepare => return Err(error.into()),
         }
     }
     let listen = Listen {
@@ -206,17 +217,7 @@ pub async fn run(args: Args) -> Result<()> {
             forked = stand_in => return Err(forked?.into()),
         }
     }
-    let paying = key.zip(args.dir.clone()).map(|(key, folder)| Paying {
-        key,
-        folder,
-        disk_bytes: disk_bytes - memo_bytes,
-        pending_bytes: u64::from(args.pending_mb) * MB,
-        deadline: args.deadline,
-        needed_retention: Duration::from_hours(args.keep_hours.unwrap_or(0).into()),
-        forgets_earlier_keys: args.forget_earlier_keys,
-        confirms_earlier_times: args.confirm_earlier_times,
-    });
-    let gateway = Gateway::open(client, config(paying)).await?;
+    let gateway = Gateway::open(client, config(key.zip(args.dir.clone()).map(paying))).await?;
     announce(&gateway);
     tokio::select! {
         () = stop => Ok(()),

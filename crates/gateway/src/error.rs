@@ -4,7 +4,7 @@ use std::io;
 use std::net::SocketAddr;
 
 use tidelog_client::STALE_FILE_ADVICE;
-use tidelog_core::{Account, Digest, FileError};
+use tidelog_core::{Account, Digest, FileError, Slot};
 
 /// Something that the operator has to see to.
 #[derive(Debug, thiserror::Error)]
@@ -78,6 +78,13 @@ pub enum Error {
          log, delete its file `forked`; to pay in the forked log, use another --dir"
     )]
     Forked,
+
+    #[error(
+        "the disk of --dir cannot hold all keys of the account, which a gateway needs for one retention after \
+         the cut-over to protocol 5. It is full with {0} MB of them, at slot {1}\n\
+         remedy: make room there, and run this again before the cut-over"
+    )]
+    NoRoomForCutOver(u64, Slot),
 
     #[error("--dir has format {0}, which is unknown\nremedy: run the release that wrote it")]
     Format(u32),

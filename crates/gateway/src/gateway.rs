@@ -66,8 +66,6 @@ pub struct Paying {
     pub needed_retention: Duration,
     /// Whether the operator has said that no key from before signed payments will be retried.
     pub forgets_earlier_keys: bool,
-    /// Whether the operator has confirmed the times from before protocol 5 (rule T6).
-    pub confirms_earlier_times: bool,
 }
 
 /// A gateway that has its folder and its socket.
@@ -165,7 +163,7 @@ impl Gateway {
     }
 }
 
-fn start_paying(
+pub(crate) fn start_paying(
     client: &Client,
     paying: Paying,
     (signer, disk): (PayerSigner, FolderDisk),
@@ -174,12 +172,7 @@ fn start_paying(
     let Paying { disk_bytes, pending_bytes, deadline, needed_retention, .. } = paying;
     let founding_protocol = client.cluster().charters()[0].signers().rules().protocol;
     let has_earlier = !founding_protocol.is_signed_only() && !paying.forgets_earlier_keys;
-    let retention = Retention {
-        has_earlier,
-        needed: needed_retention,
-        confirms_earlier_times: paying.confirms_earlier_times,
-        ..Retention::default()
-    };
+    let retention = Retention { has_earlier, needed: needed_retention, ..Retention::default() };
     let committee = client.cluster().charter().signers().clone();
     let watch = DiskWatch::start();
     // The lock on the folder lasts as long as this, also while the folder is halted.
@@ -241,7 +234,7 @@ fn start_paying(
 }
 
 /// Finds `key` in the newest charter. The validators are asked for later ones only if no known one lists it.
-async fn signer(client: &Client, key: &SigningKey) -> Result<PayerSigner, Error> {
+pub(crate) async fn signer(client: &Client, key: &SigningKey) -> Result<PayerSigner, Error> {
     let under = |charter: &Charter| key.signer(&Counting::of(&**charter.signers()));
     let lists_it = |it: &tidelog_core::Cluster| it.charters().iter().any(|it| under(it).is_some());
     let cluster = client.look_for(lists_it).await.map_err(Error::UnconfirmedPayer)?;
@@ -251,7 +244,7 @@ async fn signer(client: &Client, key: &SigningKey) -> Result<PayerSigner, Error>
     })
 }
 
-async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {
+pub(crate) async fn lock(folder: &Path) -> Result<FolderDisk, tidelog_store::Error> {
     let (deadline, mut is_waiting) = (Instant::now() + LOCK_WAIT, false);
     while Instant::now() < deadline {
         match FolderDisk::open(folder) {

@@ -16,6 +16,7 @@
 mod audit;
 mod beats;
 mod chain_end;
+mod cut_over;
 mod driver;
 mod earlier;
 mod error;
@@ -50,6 +51,7 @@ pub mod api {
     pub(crate) const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors");
 }
 
+pub use cut_over::prepare_cut_over;
 pub use earlier::ImportError;
 pub use error::Error;
 pub use gateway::{Config, Gateway, Paying};

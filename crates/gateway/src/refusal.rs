@@ -100,8 +100,8 @@ pub enum Refusal {
     )]
     Starting(Slot),
     #[error(
-        "the folder is too small for the keys that the gateway must read from the log; restart it with a \
-         higher --disk-mb, or have a charter state a shorter --key-retention for its account"
+        "the folder is too small for the keys that the gateway must read from the log; give it more room \
+         on its disk or a higher --disk-mb, or have a charter state a shorter --key-retention for its account"
     )]
     TooSmall,
     #[error(
@@ -113,18 +113,10 @@ pub enum Refusal {
     LacksEarlier(u64),
     #[error(
         "this folder lacks keys from before the cut-over to protocol 5 that may be retried for {0} more \
-         minutes, and has no room for all of the account's keys. Wait, use a gateway whose folder is older, \
-         or restart this one with a higher --disk-mb"
+         minutes, and its disk has no room for all of the account's keys. Make room on that disk, use a \
+         gateway whose folder has them, or wait"
     )]
     LacksBatches(u64),
-    #[error(
-        "this gateway can take new keys only if those that were paid before slot {0} have outlived their \
-         retention. Clocks from before the cut-over to protocol 5 say so, but nothing can prove that. Restart it with \
-         --confirm-earlier-times only if the log's times agree with your own records all the way from that slot to \
-         the cut-over, since it then believes all of them. Otherwise wait for one retention after the cut-over, \
-         or give it a --disk-mb that holds all of the account's keys"
-    )]
-    EarlierTimes(Slot),
     #[error(
         "the charter keeps this account's keys for {stated}, and this gateway's --keep-hours asks for {needed}, \
          so it takes no new key. Have a charter state that much, with `tidelog charter draft --key-retention`, \
@@ -247,7 +239,6 @@ impl Refusal {
             | Self::Device(_)
             | Self::LacksEarlier(_)
             | Self::LacksBatches(_)
-            | Self::EarlierTimes(_)
             | Self::ShortRetention { .. }
             | Self::ClockAhead { .. }
             | Self::Behind(_)

@@ -1,5 +1,7 @@
 # Two wrong clocks before the cut-over paid a key twice
 
+The confirmation that this page chose is gone: [it paid a key twice](a-confirmation-paid-a-key-twice.md).
+
 ## How it showed
 
 Batches from before protocol 5 have no beats. A folder took the age of their keys from the running

@@ -15,35 +15,54 @@ use crate::window::WINDOW;
 /// is a pause of the process or a leap of that clock.
 pub const LONGEST_STEP: Duration = Duration::from_secs(20);
 
+/// The most by which running time can get ahead of the wall clock.
+const LONGEST_LEAD: Duration = Duration::from_secs(2);
+
+/// For how long gateways have run on a folder. It follows the slower of a copy's two clocks, so
+/// neither ages a key by itself, whether it leaps or runs fast.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct RunningTime {
+    time: Duration,
+    /// The last reading of the wall clock, and how much more that lets it grow.
+    wall: Option<(Timestamp, Duration)>,
+}
+
+impl RunningTime {
+    pub fn new(time: Duration) -> Self {
+        Self { time, wall: None }
+    }
+
+    pub fn get(self) -> Duration {
+        self.time
+    }
+
+    /// Notes that the monotonic clock has made this `step`.
+    pub fn advance(&mut self, step: Duration) {
+        let step = step.min(self.wall.map_or(LONGEST_STEP, |(_, credit)| credit));
+        self.wall.iter_mut().for_each(|(_, credit)| *credit -= step);
+        self.time += step;
+    }
+
+    pub fn note_wall_clock(&mut self, clock: Timestamp) {
+        let credit = self.wall.map_or(LONGEST_LEAD, |(last, left)| left + clock.since(last));
+        self.wall = Some((clock, credit.min(LONGEST_LEAD)));
+    }
+}
+
 /// What is known of the age of a batch, which holds for all earlier ones too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Age {
     /// Gateways have run for at least this long since it was answered.
     pub running: Duration,
-    /// Its block has at most this beat.
+    /// Its block has at most this beat. That is 0 before protocol 5, so nothing that a clock of
+    /// that time has shown makes a key old.
     pub beat: Beat,
-    /// What a folder from before protocol 5 has brought along, since there were no beats then.
-    pub head_start: HeadStart,
-}
-
-/// How old a batch was when an earlier release last ran on its folder. Only beats add to that.
-/// That release believed every leap of its clock, so the earlier log's minutes must agree. Both can
-/// have been wrong, so it counts only once the gateway's operator has confirmed them.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct HeadStart {
-    /// For how long that release had run since it read the batch.
-    pub span: Duration,
-    /// The log had at most this beat when that release stopped. It may have run beyond the
-    /// cut-over, so no beat adds to `span` until this is known.
-    pub until: Option<Beat>,
-    /// It had counted by this time of the earlier log, if that had a time.
-    pub counted_by: Option<Timestamp>,
 }
 
 impl Age {
     /// That of a batch in `block` which has just been read.
     pub fn of(block: &Block, running: Duration) -> Self {
-        Self { running, beat: block.beat(), head_start: HeadStart::default() }
+        Self { running, beat: block.beat() }
     }
 
     /// What it is once this folder has run for `span` more.
@@ -52,17 +71,10 @@ impl Age {
     }
 
     /// The lesser of its two ages, if the log has reached the beat `proven`. The batch's own beat
-    /// may have been about to end, and so does not count. The earlier log ended at `cut_over_at`.
-    pub(super) fn least(self, proven: Beat, cut_over_at: Timestamp) -> Duration {
-        let since = |beat: Beat| {
-            let beats = proven.0.saturating_sub(beat.0).saturating_sub(1);
-            Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX))
-        };
-        let (HeadStart { span, until, counted_by }, by_beats) = (self.head_start, since(self.beat));
-        let by_folder = span.saturating_add(until.map(since).unwrap_or_default());
-        let in_earlier_log = counted_by.map(|it| cut_over_at.since(it)).unwrap_or_default();
-        let by_log = in_earlier_log.saturating_add(by_beats);
-        self.running.min(by_beats.max(by_folder.min(by_log)))
+    /// may have been about to end, and so does not count.
+    pub(super) fn least(self, proven: Beat) -> Duration {
+        let beats = proven.0.saturating_sub(self.beat.0).saturating_sub(1);
+        self.running.min(Beat::LENGTH.saturating_mul(beats.try_into().unwrap_or(u32::MAX)))
     }
 }
 

@@ -9,7 +9,8 @@ mod reader;
 mod retention;
 mod writer;
 
-pub use ages::{Age, HeadStart, LONGEST_STEP};
+pub(crate) use ages::RunningTime;
+pub use ages::{Age, LONGEST_STEP};
 pub use former_counters::retention_stated_by;
 pub use lists::{Lists, Predecessors};
 pub use pending::{Backlog, Change, Pending, Postponed};

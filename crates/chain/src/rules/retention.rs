@@ -3,9 +3,9 @@
 
 use std::time::Duration;
 
-use tidelog_core::{Account, Beat, Cluster, Slot, Timestamp};
+use tidelog_core::{Account, Beat, Cluster, Slot};
 
-use super::ages::{Age, HeadStart};
+use super::ages::Age;
 
 /// The retention that each charter of protocol 5 has stated for one account, oldest first, with the
 /// first slot of its epoch. While there is none, no key may be forgotten.
@@ -46,11 +46,6 @@ pub struct Retention {
     /// For how long this copy's applications retry. No charter that has stated less makes it lack
     /// a younger key, since a later one can raise the retention and let it take new keys again.
     pub needed: Duration,
-    /// The time of the last block before protocol 5, if there is one and it has a time.
-    pub cut_over_at: Timestamp,
-    /// Whether the operator has confirmed the times from before protocol 5. Otherwise no
-    /// [`HeadStart`] counts, and keys of that time are as young as the cut-over.
-    pub confirms_earlier_times: bool,
     /// Whether the account may have keys from before its chain, which only an earlier release's
     /// outbox knows. Nothing in the log ties an outbox to an account, so that holds for every
     /// account of a log that had unsigned payments.
@@ -60,15 +55,6 @@ pub struct Retention {
 }
 
 impl Retention {
-    /// Takes what the charters and handovers that `cluster` knows say of `account`.
-    pub fn follow(&mut self, cluster: &Cluster, account: Account) {
-        let last_blocks =
-            cluster.handovers().iter().map(|it| it.proof.block).zip(cluster.charters());
-        let earlier = last_blocks.filter(|(_, it)| !it.terms().protocol.has_timestamps());
-        self.cut_over_at = earlier.filter_map(|(it, _)| it.time()).max().unwrap_or_default();
-        self.stated = Stated::of(cluster, account);
-    }
-
     /// For how long the keys before the slot `end` are kept.
     fn before(&self, end: Slot) -> Duration {
         self.stated.before(end).max(self.needed)
@@ -153,12 +139,6 @@ impl Horizon {
         has_no_keys || self.life_left(end, age).is_zero()
     }
 
-    /// Whether it may not, but could if the operator confirmed the times from before protocol 5.
-    pub fn awaits_confirmation(&self, end: Slot, age: Age) -> bool {
-        let confirmed_age = age.least(self.beat, self.retention.cut_over_at);
-        !self.may_lack(end, age) && confirmed_age >= self.retention.before(end)
-    }
-
     /// Whether it may lack them as far as their `running` age goes.
     pub(super) fn has_outrun(&self, end: Slot, running: Duration) -> bool {
         running >= self.retention.before(end)
@@ -169,11 +149,8 @@ impl Horizon {
         self.may_lack(slot, age) && self.floor.is_none_or(|it| slot <= it)
     }
 
-    fn life_left(&self, end: Slot, mut age: Age) -> Duration {
-        if !self.retention.confirms_earlier_times {
-            age.head_start = HeadStart::default();
-        }
-        self.retention.before(end).saturating_sub(age.least(self.beat, self.retention.cut_over_at))
+    fn life_left(&self, end: Slot, age: Age) -> Duration {
+        self.retention.before(end).saturating_sub(age.least(self.beat))
     }
 
     pub(crate) fn has_outbox(&self) -> bool {

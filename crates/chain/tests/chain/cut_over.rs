@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tidelog_chain::{Age, Answer, HeadStart, Preceding, Question, Reach, Role};
+use tidelog_chain::{Age, Answer, Preceding, Question, Reach, Role};
 use tidelog_core::{Batch, Counting, Digest, Placement, Protocol, Slot};
 
-use crate::copy::{Copy, KEEP, config, today};
+use crate::copy::{Copy, KEEP, config};
 use crate::log::{counting, signer};
 use crate::traps::{append, batch_of, grow};
 use crate::world::{World, seconds};
@@ -31,14 +31,10 @@ fn after_the_cut_over(counter: u64) -> World {
     world
 }
 
-/// A standby that lacks "k", and has run for the time `watched` since its history began.
-fn former_standby(world: &mut World, watched: Duration, is_cramped: bool) -> Copy {
+/// A standby that lacks "k". By its own clock, that key is a day old.
+fn former_standby(world: &mut World, is_cramped: bool) -> Copy {
     let mut standby = world.start(config(0));
-    standby.config.retention.cut_over_at = today();
-    standby.config.retention.confirms_earlier_times = true;
-    let counted_by = Some(today().minus(Duration::from_hours(24)));
-    let head_start = HeadStart { span: watched, until: Some(world.log.beat()), counted_by };
-    let age = Age { running: Duration::from_hours(24), head_start, ..Age::default() };
+    let age = Age { running: Duration::from_hours(24), ..Age::default() };
     let first_slot = standby.outcome("140").unwrap().0.slot;
     let reach = Reach { first_slot, preceding: Preceding::Aged(age), is_cramped };
     standby.restart_as_former(world.now, reach);
@@ -91,19 +87,9 @@ fn an_empty_folder_leaves_the_old_batches_out_once_the_log_has_beaten_for_the_re
 }
 
 #[test]
-fn a_folder_that_has_run_for_the_retention_reads_nothing_again_and_needs_no_validator() {
-    let mut world = after_the_cut_over(0);
-    let mut standby = former_standby(&mut world, KEEP, true);
-    let downloads = standby.downloads;
-    assert_eq!(standby.payer.role(), Role::Standby);
-    world.pay(&mut standby, "new");
-    assert_eq!((standby.downloads, standby.outcome("k")), (downloads, None));
-}
-
-#[test]
 fn a_folder_that_began_by_signed_times_alone_is_filled_again_if_the_chain_fits() {
     let mut world = after_the_cut_over(0);
-    let mut standby = former_standby(&mut world, Duration::ZERO, false);
+    let mut standby = former_standby(&mut world, false);
     assert_eq!(standby.payer.role(), Role::Starting);
     assert!(world.run_until(&mut standby, |it| it.payer.role() == Role::Standby) < KEEP / 2);
     world.pay(&mut standby, "k");
@@ -114,7 +100,7 @@ fn a_folder_that_began_by_signed_times_alone_is_filled_again_if_the_chain_fits()
 fn a_folder_that_could_not_be_filled_again_answers_its_keys_and_waits_for_the_retention() {
     for is_cramped in [false, true] {
         let mut world = after_the_cut_over(0);
-        let mut standby = former_standby(&mut world, seconds(20), is_cramped);
+        let mut standby = former_standby(&mut world, is_cramped);
         if !is_cramped {
             // It may not read.
             world.tamper = |_, question, answer| {
@@ -123,12 +109,12 @@ fn a_folder_that_could_not_be_filled_again_answers_its_keys_and_waits_for_the_re
                 }
             };
         }
-        assert_eq!(standby.payer.lacks_batches_for(), is_cramped.then_some(KEEP - seconds(20)));
+        assert_eq!(standby.payer.lacks_batches_for(), is_cramped.then_some(KEEP));
         let waited = world.run_until(&mut standby, |it| {
             assert!(it.is_saved("199"));
             it.payer.role() == Role::Standby
         });
-        assert!(waited >= KEEP - seconds(20) && waited < KEEP, "{waited:?}");
+        assert!(waited >= KEEP && waited < KEEP + seconds(20), "{waited:?}");
         world.pay(&mut standby, "new");
     }
 }
@@ -136,7 +122,7 @@ fn a_folder_that_could_not_be_filled_again_answers_its_keys_and_waits_for_the_re
 #[test]
 fn a_spare_fills_its_folder_again_although_its_takeover_counts_before_any_poll_is_answered() {
     let mut world = after_the_cut_over(0);
-    let mut spare = former_standby(&mut world, Duration::ZERO, false);
+    let mut spare = former_standby(&mut world, false);
     spare.pay(world.now, "pending", "data");
     spare.config = config(1);
     spare.lose_history(world.now);
@@ -149,4 +135,14 @@ fn a_spare_fills_its_folder_again_although_its_takeover_counts_before_any_poll_i
     }
     assert!(spare.payer.polled_at().is_none() && spare.payer.reach().first_slot == Slot(0));
     world.run_until(&mut spare, |it| it.is_saved("k") && it.is_saved("pending"));
+}
+
+#[test]
+fn a_spare_that_only_reads_fills_its_folder_and_cuts_nobody_off() {
+    let mut world = after_the_cut_over(0);
+    let mut spare = Copy::new(world.now, config(1));
+    spare.payer.only_read();
+    world.run_until(&mut spare, |it| it.payer.role() == Role::Standby);
+    world.run_for(&mut spare, KEEP);
+    assert!(spare.is_saved("k") && spare.sent.is_empty());
 }

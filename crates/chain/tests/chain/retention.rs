@@ -56,9 +56,8 @@ fn assert_knows_k(world: &mut World, copy: &mut Copy) {
 fn a_key_expires_only_once_both_its_running_time_and_its_beats_have_reached_the_retention() {
     let mut copy = Copy::new(Duration::ZERO, config(0));
     copy.payer.handle_beat(Duration::ZERO, Beat(100));
-    let may_lack = |running, beat| {
-        copy.payer.horizon().may_lack(Slot(1), Age { running, beat: Beat(beat), ..Age::default() })
-    };
+    let may_lack =
+        |running, beat| copy.payer.horizon().may_lack(Slot(1), Age { running, beat: Beat(beat) });
     // Beat 94 may have ended just after the key counted, and beat 100 may have just begun.
     assert!(may_lack(KEEP, 93) && !may_lack(WEEK, 94) && !may_lack(KEEP - seconds(1), 0));
 }

@@ -115,8 +115,6 @@ pub struct State {
     pub lacks_earlier_for: Option<Duration>,
     /// The same for batches that a folder from before protocol 5 lacks, and has no room for.
     pub lacks_batches_for: Option<Duration>,
-    /// Keys before this slot would have expired, if the times from before protocol 5 were confirmed.
-    pub unconfirmed_before: Option<Slot>,
     /// Whether it needs the log's beat, as when it refuses keys until others have expired.
     pub awaits_beats: bool,
     /// That which the charter states for its account.
@@ -150,24 +148,15 @@ impl State {
         self.pending_bytes > self.pending_limit
     }
 
-    /// Takes a `refusal` for keys that are too young, and names the operator's confirmation instead
-    /// if that would make them old enough.
-    pub fn blame_age(&self, refusal: Refusal) -> Refusal {
-        self.unconfirmed_before.map_or(refusal, Refusal::EarlierTimes)
-    }
-
     /// Why a key that the folder lacks may have been paid before its tip.
     pub fn ignorance(&self) -> Option<Refusal> {
         let minutes = |left: Duration| left.as_secs().div_ceil(60).max(1);
         match (self.is_starting, self.lacks_batches_for) {
             _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
-            (true, Some(left)) => Some(self.blame_age(Refusal::LacksBatches(minutes(left)))),
+            (true, Some(left)) => Some(Refusal::LacksBatches(minutes(left))),
             (true, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
             (true, _) => Some(Refusal::Starting(self.next_slot)),
-            _ => self
-                .lacks_earlier_for
-                .map(minutes)
-                .map(|it| self.blame_age(Refusal::LacksEarlier(it))),
+            _ => self.lacks_earlier_for.map(minutes).map(Refusal::LacksEarlier),
         }
     }
 
@@ -207,9 +196,7 @@ impl State {
                 needed: self.needed_retention.into(),
             }),
             Role::Yielding => Some(Refusal::Yielding),
-            Role::Standby | Role::Writer if self.usage.is_full => {
-                Some(self.blame_age(Refusal::Full))
-            }
+            Role::Standby | Role::Writer if self.usage.is_full => Some(Refusal::Full),
             _ => self.ignorance(),
         })
     }

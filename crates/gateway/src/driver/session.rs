@@ -107,7 +107,7 @@ impl Session {
         let (home, cluster) = (validators[0], known.charter().signers().clone());
         let mut config =
             Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
-        config.retention.follow(&known, owner.account);
+        config.retention.stated = Stated::of(&known, owner.account);
         config.retention.outbox = import.as_ref().map(Import::outbox);
         let history = folder.tip().zip(folder.reach(backlog.running_time));
         let (lease, exposure) = (setup.lease.clone(), setup.exposure.clone());
@@ -122,7 +122,14 @@ impl Session {
             view_key_trouble: None,
             fails_over: config.validators.len() > 1,
             queue: Queue::new(config.deadline),
-            payer: Payer::new(now, config, history, backlog),
+            payer: {
+                let mut payer = Payer::new(now, config, history, backlog);
+                payer.handle_wall_clock(wall_clock());
+                if !known.charter().terms().protocol.has_timestamps() {
+                    payer.only_read();
+                }
+                payer
+            },
             folder,
             import: import.clone(),
             denial: setup.denial.clone(),
@@ -295,7 +302,6 @@ impl Session {
             Message::Beat(beat, reply) => {
                 self.follow_charters();
                 self.payer.handle_beat(self.now(), beat);
-                self.folder.note_beat(beat);
                 Box::new(|| drop(reply.send(Ok(()))))
             }
         };
@@ -355,7 +361,7 @@ impl Session {
                         });
                         let is_full =
                             spare < needed && self.folder.spare_bytes() < room_for(request);
-                        let refusal = refusal.or(is_full.then(|| state.blame_age(Refusal::Full)));
+                        let refusal = refusal.or(is_full.then_some(Refusal::Full));
                         refusal.or((taken >= most).then_some(Refusal::Overloaded)).map(Err)
                     }
                     (Ok(None), obstacle) => obstacle.clone().map(Err),
@@ -439,6 +445,7 @@ impl Session {
         let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
         let mut postponed = BTreeMap::new();
         let clock = wall_clock();
+        self.payer.handle_wall_clock(clock);
         while let Some(output) = self.payer.poll_output(clock) {
             match output {
                 Output::Discard => {
@@ -508,7 +515,7 @@ impl Session {
         }
         let retention = self.payer.horizon().retention();
         let seconds = retention.as_secs() as i64;
-        if self.metrics.gauges.keep_seconds.set(seconds) != seconds {
+        if self.metrics.gauges.keep_seconds.set(seconds) != seconds && retention < Duration::MAX {
             tracing::info!("this account keeps its keys for {}", format_duration(retention));
         }
         Ok(())
@@ -569,9 +576,6 @@ impl Session {
             }),
             lacks_earlier_for: self.payer.lacks_earlier_for(),
             lacks_batches_for: self.payer.lacks_batches_for(),
-            unconfirmed_before: self
-                .folder
-                .unconfirmed_before(self.payer.running_time(), self.payer.horizon()),
             awaits_beats: self.payer.awaits_beats() || self.folder.awaits_beats(),
             retention: self.payer.horizon().retention(),
             needed_retention: self.needed_retention,

@@ -8,8 +8,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Age, HeadStart, Preceding};
-use tidelog_core::{Beat, Minute, Timestamp};
+use tidelog_chain::{Age, Preceding, WINDOW};
+use tidelog_core::{Beat, OrderProof};
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
 pub type Time = i64;
@@ -29,18 +29,41 @@ pub struct Date {
     /// By the times that writers have signed.
     pub answered_by: Time,
     pub beat: Beat,
-    /// If a release before protocol 5 has read them into this folder: by when.
-    pub read_by: Option<Time>,
-    /// For such keys: by which time of the log they had counted, if that had a time.
-    pub counted_by: Option<Timestamp>,
+    /// Whether they have counted before protocol 5.
+    pub is_earlier: bool,
 }
 
 impl Date {
-    /// That of keys which have this `age` `now`.
-    pub fn of(age: Age, now: Time) -> Self {
+    /// That of the keys under `proof`, which have this `age` `now`.
+    pub fn of(proof: &OrderProof, age: Age, now: Time) -> Self {
         let answered_by = now.saturating_sub(millis(age.running));
-        Self { answered_by, beat: age.beat, read_by: None, counted_by: None }
+        Self { answered_by, beat: age.beat, is_earlier: proof.block.timing.is_none() }
     }
+}
+
+/// The running time that writers have signed into the batches of a segment.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Signed {
+    batches: usize,
+    elapsed: Time,
+}
+
+impl Signed {
+    /// Adds the batch under `proof`.
+    pub fn add(&mut self, proof: &OrderProof) {
+        let elapsed = proof.header.payer().map_or(0, |it| it.part.elapsed);
+        self.batches += 1;
+        self.elapsed = self.elapsed.saturating_add_unsigned(elapsed);
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Segment {
+    /// The time in its opening.
+    name: Time,
+    /// That of the keys before it. The first segment has none until it has a batch.
+    date: Option<Date>,
+    signed: Signed,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,67 +72,58 @@ pub struct Ages {
     pub clock: Time,
     /// Whether the keys before the first segment have outlived their retention.
     pub has_expired: bool,
-    /// The clock when a release before protocol 5 last ran on the folder, if one has.
-    converted_at: Time,
-    /// The log had at most this beat then.
-    converted_by: Option<Beat>,
-    /// Oldest first, each with the date of the keys before it. A segment's name is the time in its
-    /// opening. The first has no date until it has a batch.
-    segments: VecDeque<(Time, Option<Date>)>,
+    /// Oldest first.
+    segments: VecDeque<Segment>,
 }
 
 impl Ages {
     pub fn new(clock: Time, has_expired: bool) -> Self {
-        Self { clock, has_expired, converted_at: 0, converted_by: None, segments: VecDeque::new() }
-    }
-
-    /// Takes over from a release before protocol 5. `first_minutes` has, for each segment, the
-    /// start of the minute in which its first batch has counted, if the log had a time then.
-    pub fn convert(&mut self, first_minutes: Vec<Option<Timestamp>>) {
-        self.converted_at = self.clock;
-        // The log's time never falls, so a later batch bounds those that have none.
-        let mut bound = None;
-        for ((_, date), minute) in self.segments.iter_mut().zip(first_minutes).rev() {
-            bound = minute.map(|it| it.plus(Minute::LENGTH)).or(bound);
-            date.iter_mut().for_each(|it| it.counted_by = bound);
-        }
-    }
-
-    /// Whether it has keys from before protocol 5, and has yet to be [told](Self::note_beat) a beat.
-    pub fn awaits_beat(&self) -> bool {
-        let mut dates = self.segments.iter().flat_map(|(_, date)| date);
-        self.converted_by.is_none() && dates.any(|it| it.read_by.is_some())
-    }
-
-    /// Notes that the log had at most this `beat` when the folder was opened.
-    pub fn note_beat(&mut self, beat: Beat) {
-        self.converted_by.get_or_insert(beat);
+        Self { clock, has_expired, segments: VecDeque::new() }
     }
 
     /// The names of the history's segments.
     pub fn names(&self) -> impl Iterator<Item = Time> {
-        self.segments.iter().map(|(name, _)| *name)
+        self.segments.iter().map(|it| it.name)
     }
 
     pub fn push(&mut self, name: Time, date: Option<Date>) {
-        self.segments.push_back((name, date));
+        self.segments.push_back(Segment { name, date, signed: Signed::default() });
     }
 
     /// That of the keys before the newest segment.
     pub fn newest_date(&self) -> Option<Date> {
-        self.segments.back()?.1
+        self.segments.back()?.date
     }
 
-    /// Notes the `date` of the next batch, and says whether that has dated the first segment.
+    /// How many of the oldest segments are closed, and have only keys from before protocol 5.
+    pub fn earlier_segments(&self) -> usize {
+        let later = self.segments.iter().skip(1);
+        later.take_while(|it| it.date.is_some_and(|it| it.is_earlier)).count()
+    }
+
+    /// Notes the next batch and its `date`, and says whether that has dated the first segment.
     ///
-    /// No earlier key is younger. So a folder that has been off forgets its own keys as it reads on.
-    pub fn extend(&mut self, date: Date) -> bool {
-        let dates = self.segments.iter_mut().rev().flat_map(|(_, date)| date);
-        for earlier in dates.take_while(|it| it.answered_by > date.answered_by) {
-            earlier.answered_by = date.answered_by;
+    /// Earlier keys are older by the times that were signed in between. So a folder that has been
+    /// off gives its keys the age that an empty one would, unless its own clock has shown more. To
+    /// add the missed time to that clock's would count twice what it has run while it was cut off.
+    pub fn extend(&mut self, proof: &OrderProof, date: Date) -> bool {
+        self.segments.back_mut().expect("one is open").signed.add(proof);
+        // The batches within a window of a key's may have been signed before that was answered.
+        let (mut answered_by, mut in_doubt, mut end) = (date.answered_by, 0, self.segments.len());
+        for place in (0..self.segments.len()).rev() {
+            in_doubt += self.segments[place].signed.batches;
+            while let Signed { batches, elapsed } = self.segments[end - 1].signed
+                && in_doubt - batches > WINDOW
+            {
+                (in_doubt, end) = (in_doubt - batches, end - 1);
+                answered_by = answered_by.saturating_sub(elapsed);
+            }
+            if let Some(earlier) = &mut self.segments[place].date {
+                earlier.answered_by = earlier.answered_by.min(answered_by);
+            }
         }
-        let undated = self.segments.back_mut().filter(|(_, date)| date.is_none());
-        undated.map(|it| it.1 = Some(date)).is_some()
+        let undated = self.segments.back_mut().filter(|it| it.date.is_none());
+        undated.map(|it| it.date = Some(date)).is_some()
     }
 
     /// Forgets the oldest segment, whose keys have expired.
@@ -118,20 +132,16 @@ impl Ages {
         self.has_expired = true;
     }
 
-    pub fn truncate(&mut self, segments: usize) {
+    /// Keeps so many `segments`, of which the last has what is `signed`.
+    pub fn truncate(&mut self, segments: usize, signed: Signed) {
         self.segments.truncate(segments);
+        self.segments.back_mut().expect("one is open").signed = signed;
     }
 
     /// How old the keys are `now` that precede the segment at this `place`.
     pub fn before(&self, place: usize, now: Time) -> Option<Age> {
-        let Date { answered_by, beat, read_by, counted_by } = self.segments.get(place)?.1?;
-        let head_start = read_by.map(|it| HeadStart {
-            span: duration(self.converted_at.saturating_sub(it)),
-            until: self.converted_by,
-            counted_by,
-        });
-        let running = duration(now.saturating_sub(answered_by));
-        Some(Age { running, beat, head_start: head_start.unwrap_or_default() })
+        let Date { answered_by, beat, .. } = self.segments.get(place)?.date?;
+        Some(Age { running: duration(now.saturating_sub(answered_by)), beat })
     }
 
     /// The same for the first segment.

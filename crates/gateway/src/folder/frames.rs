@@ -104,7 +104,7 @@ impl Files {
 
     /// The bytes of a whole file, to be [scanned](Scan).
     pub fn scan<'a>(&self, path: &'a str) -> Result<Scan<'a>, Error> {
-        Ok(Scan { path, bytes: self.read(path, 0, self.size(path)? as usize)?, offset: 0 })
+        Ok(Scan::new(path, self.read(path, 0, self.size(path)? as usize)?))
     }
 }
 
@@ -162,7 +162,11 @@ pub struct Scan<'a> {
     offset: usize,
 }
 
-impl Scan<'_> {
+impl<'a> Scan<'a> {
+    pub fn new(path: &'a str, bytes: Vec<u8>) -> Self {
+        Self { path, bytes, offset: 0 }
+    }
+
     /// Where the next record begins.
     pub fn offset(&self) -> u64 {
         self.offset as u64

@@ -15,9 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Tip};
-use tidelog_core::{Ack, Beat, Block, OrderProof, PayerHeader, Position, Slot};
+use tidelog_core::{Ack, OrderProof, PayerHeader, Position, Slot};
 
-use super::ages::{Ages, Date, Time, duration, millis};
+use super::ages::{Ages, Date, Signed, Time, duration, millis};
 use super::former_acks::{Acks, FormerAcks};
 use super::former_ages;
 use super::frames::{Appender, Files, numbered};
@@ -57,6 +57,14 @@ struct Segment {
     batch_bytes: u64,
 }
 
+/// What the links of a segment come to.
+struct Replayed {
+    end: End,
+    signed: Signed,
+    /// The proof of the last one.
+    last: Option<OrderProof>,
+}
+
 /// A history that has begun.
 pub struct History {
     files: Files,
@@ -94,7 +102,7 @@ impl History {
         if let Some(&newest) = files.numbers(LINKS)?.last() {
             [LINKS, BATCHES].iter().try_for_each(|it| files.make_durable(&numbered(it, newest)))?;
         }
-        let Some(Label { beginning: (first, hash), ages, is_former, is_outdated }) =
+        let Some(Label { beginning: (first, hash), ages, is_outdated }) =
             label::read(files, owner)?
         else {
             return Self::delete(files, owner).map(|()| None);
@@ -110,22 +118,16 @@ impl History {
         if segments.front().is_none_or(|it| it.opening.tip.hash != hash) {
             return Self::delete(files, owner).map(|()| None);
         }
-        let (index, end, block) = fill_index(files, &mut segments, run_bytes, unsettled)?;
+        let (index, Replayed { end, signed, last }) =
+            fill_index(files, &mut segments, run_bytes, unsettled)?;
         remove_others(files, &segments)?;
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
-        ages.truncate(segments.len());
+        ages.truncate(segments.len(), signed);
         ages.clock = ages.clock.max(end.answered_by);
-        if is_former {
-            let minute =
-                |it: &Segment| Ok(it.first_link(files)?.and_then(|it| it.proof.block.time()));
-            ages.convert(segments.iter().map(minute).collect::<Result<_, Error>>()?);
-        }
         let open = segments.back().expect("it is not empty");
-        let date = |block| Date {
-            answered_by: end.answered_by,
-            ..Date::of(Age::of(&block, Duration::ZERO), ages.clock)
-        };
-        let date = block.map(date).or(ages.newest_date());
+        let date =
+            |it: OrderProof| Date::of(&it, Age::of(&it.block, Duration::ZERO), end.answered_by);
+        let date = last.map(date).or(ages.newest_date());
         let links = Appender::open(files, numbered(LINKS, open.number), open.link_bytes)?;
         let batches = Appender::open(files, numbered(BATCHES, open.number), open.batch_bytes)?;
         let (files, labelled_at, lag) =
@@ -251,31 +253,10 @@ impl History {
         known.is_some_and(|(segment, age)| horizon.may_lack(segment.opening.tip.next_slot, age))
     }
 
-    /// The slot before which it could lack keys, if only the times from before protocol 5 were
-    /// confirmed. That is its beginning, or the end of the segment that it would forget next.
-    pub fn unconfirmed_before(&self, now: Duration, horizon: &Horizon) -> Option<Slot> {
-        (usize::from(self.ages.has_expired)..=1).rev().find_map(|place| {
-            let end = self.segments.get(place)?.opening.tip.next_slot;
-            let age = self.ages.before(place, self.time(now))?;
-            horizon.awaits_confirmation(end, age).then_some(end)
-        })
-    }
-
     /// Notes it once the keys that precede it have expired, so that a start needs no proof of that.
     pub fn note_expiry(&mut self, now: Duration, horizon: &Horizon) {
         if !self.ages.has_expired && self.may_begin_at(0, now, horizon) {
             self.ages.has_expired = true;
-            self.write_label();
-        }
-    }
-
-    pub fn awaits_beat(&self) -> bool {
-        self.ages.awaits_beat()
-    }
-
-    pub fn note_beat(&mut self, beat: Beat) {
-        if self.awaits_beat() {
-            self.ages.note_beat(beat);
             self.write_label();
         }
     }
@@ -289,6 +270,13 @@ impl History {
     pub fn bytes(&self) -> u64 {
         self.index.bytes()
             + self.segments.iter().map(|it| it.link_bytes + it.batch_bytes).sum::<u64>()
+    }
+
+    /// The part of that for keys from before protocol 5, but for their batches.
+    pub fn earlier_bytes(&self) -> u64 {
+        let count = self.ages.earlier_segments();
+        let links = self.segments.range(..count).map(|it| it.link_bytes).sum::<u64>();
+        links + self.index.bytes_before(self.segments[count].number)
     }
 
     pub fn batch_bytes(&self) -> u64 {
@@ -305,13 +293,13 @@ impl History {
         self.close_if_full(now, segment_bytes)?;
         let is_takeover = link.is_takeover();
         let Link { proof, batch, keys, age, tip } = link;
-        let date = *self.date.insert(Date::of(age, self.ages.clock));
+        let date = *self.date.insert(Date::of(&proof, age, self.ages.clock));
         // The time before a takeover is signed into the next batch, also after a restart.
         if !is_takeover || self.end.tip.term.is_none() {
             self.end.answered_by = self.end.answered_by.max(date.answered_by);
         }
         self.end.tip = tip;
-        if self.ages.extend(date) {
+        if self.ages.extend(&proof, date) {
             self.write_label();
         }
         let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
@@ -426,13 +414,13 @@ fn find_acks(files: &Files, record: &Record) -> Result<(Option<Vec<Ack>>, u64), 
 }
 
 /// Makes an index of the runs that fit, and of the segments that have none. It cuts `segments` back to the first gap.
-/// The block is that of the last link, unless the last segment has none.
+/// It also returns what the last segment comes to.
 fn fill_index(
     files: &Files,
     segments: &mut VecDeque<Segment>,
     run_bytes: u64,
     unsettled: &[PayerHeader],
-) -> Result<(Index, End, Option<Block>), Error> {
+) -> Result<(Index, Replayed), Error> {
     let first = segments[0].number;
     let hash =
         |number: u32| Some(segments.get(number.checked_sub(first)? as usize)?.opening.tip.hash);
@@ -441,7 +429,7 @@ fn fill_index(
         starts && segments.end > first && hash(segments.end) == Some(*after)
     };
     let (mut runs, mut index, mut at) = (Index::survey(files, fits)?, Index::new(files, first), 0);
-    let (end, block) = loop {
+    let last = loop {
         let number = segments[at].number;
         let starts_here = |run: &mut Head| run.span.segments.start.max(first) == number;
         let mut candidates = Vec::from_iter(runs.extract_if(.., starts_here));
@@ -457,9 +445,9 @@ fn fill_index(
             continue;
         }
         let unsettled = if at + 1 == segments.len() { unsettled } else { &[] };
-        let (end, block) = segments[at].replay(files, &mut index, unsettled)?;
+        let replayed @ Replayed { end, .. } = segments[at].replay(files, &mut index, unsettled)?;
         if segments.get(at + 1).is_none_or(|next| next.opening.tip.hash != end.tip.hash) {
-            break (end, block);
+            break replayed;
         }
         index.close_segment(segments[at].span(end))?;
         while let Some(merge) = index.plan_merge(run_bytes) {
@@ -469,7 +457,7 @@ fn fill_index(
     };
     segments.truncate(at + 1);
     runs.iter().try_for_each(|run| files.remove(&run.path()))?;
-    Ok((index, end, block))
+    Ok((index, last))
 }
 
 fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Error> {
@@ -492,13 +480,12 @@ fn remove_others(files: &Files, segments: &VecDeque<Segment>) -> Result<(), Erro
 
 /// The ages of a history whose label has none.
 fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<Ages, Error> {
-    let ends = segments.iter().map(|it| it.opening).chain([end]);
     let first = match segments[0].number {
         0 => segments[0].first_link(files)?.map(|it| it.end),
         _ => Some(segments[0].opening),
     };
-    let bounds = Vec::from_iter(ends.map(|it| (it.tip, it.answered_by)));
-    Ok(former_ages::infer(&bounds, first.map(|it| it.answered_by)))
+    let openings = segments.iter().map(|it| it.opening.answered_by);
+    Ok(former_ages::infer(openings, end.answered_by, first.map(|it| it.answered_by)))
 }
 
 impl StoredLink {
@@ -531,31 +518,34 @@ impl Segment {
     }
 
     /// Adds its keys to `index`, up to the first link that is damaged or does not follow. It then ends there.
-    /// It also returns the block of its last link.
     fn replay(
         &mut self,
         files: &Files,
         index: &mut Index,
         unsettled: &[PayerHeader],
-    ) -> Result<(End, Option<Block>), Error> {
+    ) -> Result<Replayed, Error> {
         let path = numbered(LINKS, self.number);
-        let (mut scan, mut end, mut block) = (files.scan(&path)?, self.opening, None);
+        let mut scan = files.scan(&path)?;
+        let mut replayed = Replayed { end: self.opening, signed: Signed::default(), last: None };
         scan.next::<End>();
         loop {
             self.link_bytes = scan.offset();
-            let follows = |link: &StoredLink| link.proof.before == Some(end.tip.hash);
-            let Some(link) = scan.next().flatten().filter(follows) else { return Ok((end, block)) };
+            let follows = |link: &StoredLink| link.proof.before == Some(replayed.end.tip.hash);
+            let Some(link) = scan.next().flatten().filter(follows) else { return Ok(replayed) };
             if link.proof.header.payer().is_some_and(|it| unsettled.contains(&it))
                 && !link.keys.is_empty()
                 && files
                     .record::<Bytes>(&numbered(BATCHES, self.number), link.batch_offset)?
                     .is_none()
             {
-                return Ok((end, block));
+                return Ok(replayed);
             }
             link.add_to(index, self.number, self.link_bytes);
-            (end, block) = (link.end, Some(link.proof.block));
-            end.tip.height = link.proof.header.payer().and_then(|it| Some(it.part.context?.height));
+            let context = link.proof.header.payer().and_then(|it| it.part.context);
+            replayed.end = link.end;
+            replayed.end.tip.height = context.map(|it| it.height);
+            replayed.signed.add(&link.proof);
+            replayed.last = Some(link.proof);
         }
     }
 

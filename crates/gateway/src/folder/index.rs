@@ -153,6 +153,12 @@ impl Index {
         self.parts.iter().map(Part::file_bytes).sum::<u64>() + self.table_bytes()
     }
 
+    /// What the runs take that have no key from this `segment` on.
+    pub fn bytes_before(&self, segment: u32) -> u64 {
+        let parts = self.parts.iter().take_while(|it| it.span().segments.end <= segment);
+        parts.map(Part::file_bytes).sum()
+    }
+
     /// What the runs will take that its tables become.
     pub fn table_bytes(&self) -> u64 {
         let closed = self.parts.iter().filter(|it| it.run().is_none()).map(Part::entries);

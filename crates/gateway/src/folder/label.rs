@@ -6,11 +6,11 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::{Account, Digest};
 
 use super::ages::Ages;
-use super::former_ages::FormerAges;
-use super::frames::{self, Files};
+use super::former_ages::{FormerAges, SecondAges};
+use super::frames::{self, Files, Scan};
 use crate::Error;
 
-const PATH: &str = "label";
+pub const PATH: &str = "label";
 const DRAFT: &str = "label.draft";
 /// The format of the whole folder. It is the first record of the label in every release.
 /// Earlier releases refuse a folder once its label is rewritten, which a start does first.
@@ -49,8 +49,6 @@ pub struct Label {
     pub beginning: Beginning,
     /// A label of ec3b636a has none.
     pub ages: Option<Ages>,
-    /// Whether it is from before protocol 5.
-    pub is_former: bool,
     /// Whether it has any earlier format.
     pub is_outdated: bool,
 }
@@ -58,22 +56,50 @@ pub struct Label {
 /// `None` if the folder has no history, or its label is missing or damaged.
 pub fn read(files: &Files, owner: Owner) -> Result<Option<Label>, Error> {
     let mut scan = files.scan(PATH)?;
-    let (is_former, is_outdated) = match scan.next::<u32>().flatten() {
-        Some(format @ (FIRST_FORMAT | SECOND_FORMAT | FORMAT)) => {
-            (format == FIRST_FORMAT, format != FORMAT)
-        }
+    let format = match scan.next::<u32>().flatten() {
+        Some(format @ (FIRST_FORMAT | SECOND_FORMAT | FORMAT)) => format,
         Some(format) => return Err(Error::Format(format)),
         None => return Ok(None),
     };
-    let Some((found, beginning)) = scan.next::<(_, Option<_>)>().flatten() else { return Ok(None) };
+    let Some((found, beginning)) = read_head(&mut scan) else { return Ok(None) };
     owner.check(found)?;
-    let has_ages = !is_former || scan.offset() < files.size(PATH)?;
-    let ages = match is_former {
-        true => scan.next::<FormerAges>().flatten().map(Ages::from),
-        false => scan.next().flatten(),
+    let Some(beginning) = beginning else { return Ok(None) };
+    let has_ages = format != FIRST_FORMAT || scan.offset() < files.size(PATH)?;
+    let lacks_batches = beginning.1 != Digest::ZERO;
+    let ages = match format {
+        FIRST_FORMAT => scan.next::<FormerAges>().flatten().map(Ages::from),
+        SECOND_FORMAT => scan.next::<SecondAges>().flatten().map(|it| it.convert(lacks_batches)),
+        _ => scan.next().flatten(),
     };
-    let beginning = beginning.filter(|_| has_ages == ages.is_some());
-    Ok(beginning.map(|beginning| Label { beginning, ages, is_former, is_outdated }))
+    let is_outdated = format != FORMAT;
+    Ok((has_ages == ages.is_some()).then_some(Label { beginning, ages, is_outdated }))
+}
+
+fn read_head(scan: &mut Scan) -> Option<(Owner, Option<Beginning>)> {
+    scan.next().flatten()
+}
+
+/// What the bytes of a label show of its folder, which another process may be using.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Glance {
+    /// This release has written it.
+    Present,
+    /// An earlier release has, and its history begins with the account's first batch.
+    Whole,
+    /// An earlier release has, and it lacks batches.
+    Partial,
+}
+
+impl Glance {
+    /// `None` if they are no label.
+    pub fn of(bytes: Vec<u8>) -> Option<Self> {
+        let mut scan = Scan::new(PATH, bytes);
+        Some(match (scan.next::<u32>()??, read_head(&mut scan)?.1) {
+            (FORMAT, _) => Self::Present,
+            (_, Some((_, Digest::ZERO))) => Self::Whole,
+            _ => Self::Partial,
+        })
+    }
 }
 
 /// Queues a new label.

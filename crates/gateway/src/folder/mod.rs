@@ -41,7 +41,7 @@ use bytes::Bytes;
 use tidelog_chain::{
     Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing, Tip,
 };
-use tidelog_core::{Ack, Beat, OrderProof, Position, Receipt, Slot};
+use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -50,7 +50,8 @@ use self::history::History;
 use self::index::Index;
 pub use self::index::{Merge, Merged};
 use self::journal::Journal;
-pub use self::label::Owner;
+pub(crate) use self::label::PATH as LABEL;
+pub use self::label::{Glance, Owner};
 use self::reserved::Reserved;
 pub use self::reserved::room_for;
 pub use self::run::Record;
@@ -79,8 +80,11 @@ const ACKS_STEP: Duration = Duration::from_secs(1);
 /// How full a folder is.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Usage {
-    /// Its files.
+    /// Its files, but for the next.
     pub bytes: u64,
+    /// What keys from before protocol 5 take. Nothing proves any of them old until one retention
+    /// after the cut-over, so they are kept beside the limit, as far as the disk has room.
+    pub earlier_bytes: u64,
     /// The part of that which is batches, and can be dropped.
     pub batch_bytes: u64,
     /// The limit, or what its disk allows if that is less.
@@ -247,9 +251,10 @@ impl Folder {
 
     /// How far back its history reaches, if it has one.
     pub fn reach(&self, now: Duration) -> Option<Reach> {
-        self.history
-            .as_ref()
-            .map(|it| it.reach(now, self.usage.budget - self.usage.budget / MARGIN))
+        // Only keys from before protocol 5 can be lacking, and those may take all of the disk.
+        let Usage { bytes, earlier_bytes, free_bytes, .. } = self.usage;
+        let capacity = (bytes + earlier_bytes).saturating_add(free_bytes);
+        self.history.as_ref().map(|it| it.reach(now, capacity - capacity / MARGIN))
     }
 
     /// What has become of `key` up to the tip.
@@ -262,22 +267,9 @@ impl Folder {
         self.usage
     }
 
-    /// Whether it needs the log's beat: to forget keys, or to let those age that an earlier release
-    /// has left in it (rule T6).
+    /// Whether it needs the log's beat, so as to forget keys (rule T6).
     pub fn awaits_beats(&self) -> bool {
         self.is_short_of(self.lacked_bytes)
-            || self.history.as_ref().is_some_and(History::awaits_beat)
-    }
-
-    /// A slot before which keys would have expired, if its operator confirmed the times from before
-    /// protocol 5 (rule T6).
-    pub fn unconfirmed_before(&self, now: Duration, horizon: &Horizon) -> Option<Slot> {
-        self.history.as_ref()?.unconfirmed_before(now, horizon)
-    }
-
-    /// Notes a `beat` that the log had not passed when this process locked the folder.
-    pub fn note_beat(&mut self, beat: Beat) {
-        self.history.iter_mut().for_each(|it| it.note_beat(beat));
     }
 
     /// The most that pending keys should take.
@@ -389,7 +381,10 @@ impl Folder {
         self.history.iter_mut().for_each(|it| it.note_expiry(now, horizon));
         self.measure(now)?;
         let oversized = self.segment_bytes().max(self.usage.budget / MARGIN);
-        while self.is_short_of(wanted)
+        // Keys from before protocol 5 all expire at once, and go one segment at a time.
+        let has_expired = self.history.as_ref().is_some_and(|it| it.may_begin_at(1, now, horizon));
+        let mut is_overdrawn = has_expired && self.is_overdrawn();
+        while (std::mem::take(&mut is_overdrawn) || self.is_short_of(wanted))
             && let Some(history) = &mut self.history
         {
             if history.drop_batches(now, Some(horizon)) {
@@ -427,6 +422,12 @@ impl Folder {
         self.usage.budget / MARGIN / 2
     }
 
+    /// Whether it would be full if the keys from before protocol 5 counted.
+    fn is_overdrawn(&self) -> bool {
+        let Usage { bytes, earlier_bytes, budget, .. } = self.usage;
+        earlier_bytes > 0 && bytes + earlier_bytes >= budget - budget / MARGIN
+    }
+
     fn is_short_of(&self, wanted: u64) -> bool {
         self.usage.is_full || self.unreserved_bytes() < wanted
     }
@@ -436,12 +437,13 @@ impl Folder {
         self.usage.budget.saturating_sub(self.bytes() + kept)
     }
 
-    /// What its files take once the queued writes are made and all keys of the index are in runs.
+    /// What counts towards its budget, once the queued writes are made and all keys of the index are
+    /// in runs.
     fn bytes(&self) -> u64 {
         self.journal.bytes()
             + self.ack_bytes.0
             + self.former_acks.bytes()
-            + self.history.as_ref().map_or(0, History::bytes)
+            + self.history.as_ref().map_or(0, |it| it.bytes() - it.earlier_bytes())
     }
 
     fn measure(&mut self, now: Duration) -> Result<(), Error> {
@@ -459,14 +461,23 @@ impl Folder {
         let index = self.history.as_ref().map(|it| &it.index);
         let stored = bytes - index.map_or(0, Index::table_bytes);
         let free_bytes = free_bytes.saturating_add(index.map_or(0, Index::obsolete_bytes));
-        let capacity = stored.saturating_add(free_bytes);
+        let earlier_bytes = self.history.as_ref().map_or(0, History::earlier_bytes);
+        let capacity = stored.saturating_add(free_bytes).saturating_sub(earlier_bytes / MARGIN);
         let budget = self.disk_bytes.min(capacity);
         let overdraft = self.journal.pinned_bytes().min(capacity - budget);
         let oldest_age = self.history.as_ref().and_then(|it| it.oldest_age(now));
         let batch_bytes = self.history.as_ref().map_or(0, History::batch_bytes);
         let is_full = bytes >= budget - budget / MARGIN;
-        self.usage =
-            Usage { bytes, batch_bytes, budget, overdraft, free_bytes, is_full, oldest_age };
+        self.usage = Usage {
+            bytes,
+            earlier_bytes,
+            batch_bytes,
+            budget,
+            overdraft,
+            free_bytes,
+            is_full,
+            oldest_age,
+        };
         Ok(())
     }
 

@@ -1,8 +1,10 @@
 //! No clock, thief or other folder makes a key older than it is, and no quiet day makes it younger.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tidelog_chain::Role;
+use tidelog_core::Timestamp;
 use tidelog_store::{Disk, MemoryDisk};
 
 use crate::fixture::*;
@@ -172,4 +174,64 @@ fn an_empty_folder_holds_one_run_although_the_gateway_was_restarted_between_two(
         empty.pay(&mut log, 20_000..40_001, 1).unwrap();
         assert!(empty.now < HOUR / 10 && !empty.folder.usage().is_full);
     }
+}
+
+/// A standby that has followed a busy writer for over a retention, and has then missed two thirds of
+/// one. It has been off for that time, or has run with no link.
+fn standby_that_has_missed_batches(has_run: bool) -> (Gateway, Log) {
+    let (disk, mut log) = (memory(1), Log::new());
+    let [mut writer, mut standby] = [&memory(0), &disk].map(|it| Gateway::open(it, SMALL).unwrap());
+    for round in 0..380 {
+        writer.wait(&mut log, Duration::from_secs(15)).unwrap();
+        writer.pay(&mut log, round * 100..(round + 1) * 100, 1).unwrap();
+        assert!(!writer.folder.usage().is_full);
+        if round < 220 || has_run {
+            standby.wait(&mut Log::new(), Duration::from_secs(15)).unwrap();
+        }
+        if round < 220 {
+            let has_read = |it: &Gateway| it.position(round * 100).unwrap().is_some();
+            standby.run_until(&mut log, has_read).unwrap();
+        }
+    }
+    (Gateway::open(&disk, SMALL).unwrap(), log)
+}
+
+#[test]
+fn a_standby_that_was_off_forgets_what_the_writer_could_and_takes_over_at_once() {
+    let (mut standby, mut log) = standby_that_has_missed_batches(false);
+    standby.pay(&mut log, 15_000..38_001, 1).unwrap();
+    assert!(standby.now < HOUR / 60 && !standby.folder.usage().is_full, "{:?}", standby.now);
+}
+
+/// The log beats on while no gateway of the account runs, so only running time keeps these keys.
+#[test]
+fn a_standby_that_ran_without_a_link_does_not_count_that_time_twice() {
+    let (mut standby, mut log) = standby_that_has_missed_batches(true);
+    log.idle(48 * HOUR);
+    fill_with_keys(&mut standby, &mut log);
+    assert!((15_000..38_000).all(|key| standby.position(key).unwrap().is_some()));
+}
+
+/// Half a retention passes, for which the uptimes of the gateway and of the validators show two and
+/// a half. The gateway's wall clock runs at this `rate`. Returns whether it still has its first keys.
+fn keeps_keys_beside_fast_uptimes(rate: u32) -> bool {
+    let (mut gateway, mut log) = (Gateway::open(&memory(0), SMALL).unwrap(), Log::new());
+    gateway.pay(&mut log, 0..3000, 1).unwrap();
+    for step in 0..=9000 {
+        gateway.payer.handle_wall_clock(Timestamp::at(Duration::from_millis(200) * step * rate));
+        gateway.wait(&mut log, Duration::from_secs(1)).unwrap();
+    }
+    fill_with_keys(&mut gateway, &mut log);
+    gateway.position(0).unwrap().is_some()
+}
+
+#[test]
+fn fast_uptimes_make_a_gateway_forget_no_key_while_its_wall_clock_is_right() {
+    assert!(keeps_keys_beside_fast_uptimes(1));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_gateway_forgets_no_key_early_even_if_all_clocks_run_fast() {
+    assert!(keeps_keys_beside_fast_uptimes(5), "known issue: it has forgotten the key");
 }

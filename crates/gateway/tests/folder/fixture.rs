@@ -210,20 +210,6 @@ impl Gateway {
     }
 
     pub fn open_with_key(disk: &Arc<MemoryDisk>, limits: Limits, key: u16) -> Result<Self, Error> {
-        Self::open_as(disk, limits, key, true)
-    }
-
-    /// Its operator has not confirmed the times from before protocol 5.
-    pub fn open_unconfirmed(disk: &Arc<MemoryDisk>, limits: Limits) -> Result<Self, Error> {
-        Self::open_as(disk, limits, 0, false)
-    }
-
-    fn open_as(
-        disk: &Arc<MemoryDisk>,
-        limits: Limits,
-        key: u16,
-        confirms_earlier_times: bool,
-    ) -> Result<Self, Error> {
         let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes)?;
         let now = Duration::ZERO;
         let config = Config {
@@ -233,8 +219,6 @@ impl Gateway {
             validators: vec![ValidatorId(0)],
             retention: Retention {
                 stated: Stated(vec![(Slot(0), limits.keep)]),
-                cut_over_at: Timestamp::at(CUT_OVER_AT),
-                confirms_earlier_times,
                 ..Retention::default()
             },
             deadline: None,
@@ -325,7 +309,6 @@ impl Gateway {
         self.payer.handle_timeout(self.now);
         if self.payer.awaits_beats() || self.folder.awaits_beats() {
             self.payer.handle_beat(self.now, log.beat());
-            self.folder.note_beat(log.beat());
         }
     }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_chain::{Backlog, KeyHash, Preceding, Role};
-use tidelog_core::{Beat, Slot};
-use tidelog_gateway::folder::{Folder, Owner};
-use tidelog_gateway::{Error, Refusal};
+use tidelog_core::Beat;
+use tidelog_gateway::Error;
+use tidelog_gateway::folder::{Folder, Glance, Owner};
 use tidelog_store::{Disk, FolderDisk, MemoryDisk};
 
 use crate::fixture::*;
@@ -49,7 +49,7 @@ fn former_folder(
             folder.push(now, link).unwrap();
         }
         folder.commit(now, payer.pending()).unwrap();
-        folder.make_room(now, payer.horizon()).unwrap();
+        (0..10).for_each(|_| folder.make_room(now, payer.horizon()).unwrap());
         folder.take_writes().unwrap().finish().unwrap();
     }
     label_as_ec3b636a(&disk);
@@ -67,6 +67,16 @@ fn unpack(release: &str) -> (tempfile::TempDir, Arc<FolderDisk>, Owner) {
     let refusal = Folder::open(disk.clone(), owner(), 8_000_000).err();
     let Some(Error::OtherCluster { found, .. }) = refusal else { panic!("it opens") };
     (path, disk, Owner { cluster: found, ..owner() })
+}
+
+#[test]
+fn a_glance_at_a_label_shows_whether_its_folder_is_ready_for_the_cut_over() {
+    let glance = |disk: &dyn Disk| Glance::of(disk.read("label", 0, 1000).unwrap());
+    assert_eq!(glance(&*unpack("c7995528").1), Some(Glance::Whole));
+    let (disk, _) = folder_of_ec3b636a(60, true);
+    assert_eq!(glance(&*disk), Some(Glance::Partial));
+    Gateway::open(&disk, SMALL).unwrap();
+    assert_eq!(glance(&*disk), Some(Glance::Present));
 }
 
 /// Its gateway paid "first". In an outage it took a list of 20, and cancelled three of its lines.
@@ -96,28 +106,40 @@ fn a_folder_of_c7995528_opens_whole_with_the_time_for_which_it_has_run() {
         assert!((0..10).all(|key| folder.get(hash(key)).unwrap().is_some()));
         let preceding = folder.reach(backlog.running_time).unwrap().preceding;
         let Preceding::Aged(age) = preceding else { panic!("{preceding:?}") };
-        let seconds = |it: Duration| it.as_secs();
-        assert_eq!(
-            (seconds(age.running), seconds(age.head_start.span), age.beat),
-            (20, 20, Beat(0))
-        );
+        assert_eq!((age.running.as_secs(), age.beat), (20, Beat(0)));
+    }
+}
+
+fn bytes(disk: &MemoryDisk) -> u64 {
+    disk.files().values().sum()
+}
+
+/// Its folder has forgotten keys, and its limit cannot hold the chain.
+#[test]
+fn a_busy_gateway_of_ec3b636a_reads_its_chain_again_pays_on_and_returns_to_its_limit() {
+    for key in [0, 1] {
+        let (disk, mut log) = folder_of_ec3b636a(60, true);
+        let mut gateway = Gateway::open_with_key(&disk, SMALL, key).unwrap();
+        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Starting));
+        gateway.pay(&mut log, 0..60_001, 1).unwrap();
+        assert!(gateway.now < HOUR / 60);
+        for (round, first) in (100_000..160_000).step_by(1000).enumerate() {
+            assert!(round >= 10 || gateway.position(0).unwrap().is_some());
+            gateway.wait(&mut log, HOUR / 10).unwrap();
+            gateway.pay(&mut log, first..first + 1000, 1).unwrap();
+            assert!(!gateway.folder.usage().is_full);
+            assert!(round < 20 || bytes(&disk) <= SMALL.disk_bytes, "round {round}");
+        }
     }
 }
 
 #[test]
-fn a_writers_full_folder_of_ec3b636a_goes_on_for_good_and_reads_nothing_again() {
-    for key in [0, 1] {
-        let (disk, mut log) = folder_of_ec3b636a(60, true);
-        let mut gateway = Gateway::open_with_key(&disk, SMALL, key).unwrap();
-        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Standby));
-        gateway.pay(&mut log, 50_000..60_001, 1).unwrap();
-        for first in (100_000..160_000).step_by(1000) {
-            gateway.wait(&mut log, HOUR / 10).unwrap();
-            gateway.pay(&mut log, first..first + 1000, 1).unwrap();
-            assert!(!gateway.folder.usage().is_full);
-        }
-        assert_eq!(log.downloads, 0);
-    }
+fn an_empty_folder_holds_all_keys_from_before_the_cut_over_beside_its_limit() {
+    let (_, mut log) = folder_of_ec3b636a(100, true);
+    let mut gateway = Gateway::open(&memory(1), SMALL).unwrap();
+    gateway.pay(&mut log, 90_000..110_000, 1).unwrap();
+    gateway.check(&log).unwrap();
+    assert!(gateway.now < HOUR / 60 && !gateway.folder.usage().is_full);
 }
 
 #[test]
@@ -172,125 +194,44 @@ fn the_time_for_which_an_earlier_release_ran_on_after_the_cut_over_does_not_coun
     gateway.check(&log).unwrap();
 }
 
+/// Each folder says that hours have passed. Its log says so too, as it would if both clocks had
+/// leapt, or says that none has, or has no time.
 #[test]
-fn beats_add_to_the_time_that_an_earlier_release_has_recorded_across_a_restart() {
-    let (disk, mut log) = folder_of_ec3b636a(10, true);
-    let limits = Limits { keep: 2 * HOUR, ..SMALL };
-    for _ in 0..2 {
-        let mut gateway = Gateway::open(&disk, limits).unwrap();
-        gateway.wait(&mut log, 3 * HOUR / 4).unwrap();
+fn no_clocks_of_an_earlier_release_make_a_key_old() {
+    for logged_round in [Some(HOUR / 10), Some(Duration::ZERO), None] {
+        // The second has forgotten keys already.
+        for rounds in [20, 60] {
+            let (disk, mut log) = former_folder(rounds, true, logged_round);
+            let mut gateway = Gateway::open(&disk, SMALL).unwrap();
+            fill(&mut gateway, &mut log);
+            assert!(gateway.folder.usage().is_full);
+            gateway.check(&log).unwrap();
+        }
     }
-    let mut gateway = Gateway::open(&disk, limits).unwrap();
-    fill(&mut gateway, &mut log);
-    gateway.wait(&mut log, Duration::from_secs(10)).unwrap();
-    assert_eq!(gateway.position(0).unwrap(), None);
-    assert!((6000..10_000).all(|key| gateway.position(key).unwrap().is_some()));
 }
 
-/// The folder says that hours have passed. The log says that none has, or has no time.
 #[test]
-fn a_clock_that_leapt_under_an_earlier_release_ages_no_key_after_the_cut_over() {
-    for logged_round in [Some(Duration::ZERO), None] {
-        let (disk, mut log) = former_folder(20, true, logged_round);
-        let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-        fill(&mut gateway, &mut log);
-        assert!(gateway.folder.usage().is_full);
-        gateway.check(&log).unwrap();
-
-        // This one has forgotten keys already.
-        let (disk, mut log) = former_folder(60, true, logged_round);
+fn a_folder_whose_disk_cannot_hold_its_chain_answers_its_keys_and_waits_for_room_or_a_retention() {
+    let refusing = |is_own| {
+        let (disk, mut log) = folder_of_ec3b636a(100, is_own);
+        disk.leave_room(SMALL.disk_bytes / 4);
         let mut gateway = Gateway::open(&disk, SMALL).unwrap();
         gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
         assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Starting));
         assert!(gateway.payer.lacks_batches_for().is_some());
-        let larger = Limits { disk_bytes: 40_000_000, ..SMALL };
-        let mut gateway = Gateway::open(&disk, larger).unwrap();
-        gateway.finish(&mut log).unwrap();
-        gateway.check(&log).unwrap();
-    }
-}
-
-fn unconfirmed_before(gateway: &Gateway) -> Option<Slot> {
-    gateway.folder.unconfirmed_before(gateway.payer.running_time(), gateway.payer.horizon())
-}
-
-/// The folder and the log both say that hours have passed, as they would if both clocks had leapt.
-#[test]
-fn two_clocks_of_an_earlier_release_make_no_key_old_unless_the_operator_confirms_them() {
-    let (disk, mut log) = folder_of_ec3b636a(20, true);
-    let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
-    fill(&mut gateway, &mut log);
-    gateway.check(&log).unwrap();
-    assert!(gateway.folder.usage().is_full);
-    let named = unconfirmed_before(&gateway).unwrap();
-    assert!(gateway.position(0).unwrap().unwrap().slot < named);
-
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
-    assert_eq!((gateway.position(0).unwrap(), unconfirmed_before(&gateway)), (None, None));
-}
-
-/// An operator who looked up only the slot that the refusal names would confirm more than was checked.
-#[test]
-fn a_confirmation_also_ages_keys_beyond_the_slot_that_was_named_and_the_refusal_says_so() {
-    let (disk, mut log) = folder_of_ec3b636a(20, true);
-    let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
-    fill(&mut gateway, &mut log);
-    let named = unconfirmed_before(&gateway).unwrap();
-    let is_later = |key: &_| gateway.position(*key).unwrap().unwrap().slot >= named;
-    let later = (0..20_000).step_by(100).find(is_later).unwrap();
-
-    let mut gateway = Gateway::open(&disk, SMALL).unwrap();
-    fill(&mut gateway, &mut log);
-    assert_eq!(gateway.position(later).unwrap(), None);
-    let refusal = Refusal::EarlierTimes(named).to_string();
-    assert!(refusal.contains("all the way from that slot to the cut-over"), "{refusal}");
-}
-
-#[test]
-fn keys_that_were_forgotten_by_two_clocks_take_a_confirmation_a_larger_folder_or_a_retention() {
-    let refusing = || {
-        let (disk, mut log) = folder_of_ec3b636a(60, true);
-        let mut gateway = Gateway::open_unconfirmed(&disk, SMALL).unwrap();
-        gateway.run_until(&mut log, |it| it.now >= Duration::from_secs(5)).unwrap();
-        assert_eq!((gateway.position(0).unwrap(), gateway.payer.role()), (None, Role::Starting));
-        assert!(gateway.position(59_999).unwrap().is_some());
-        assert!(unconfirmed_before(&gateway) >= Some(gateway.payer.reach().first_slot));
+        assert!((90_000..100_000).all(|key| gateway.position(key).unwrap().is_some()));
         (disk, log, gateway)
     };
-
-    let (disk, ..) = refusing();
-    assert_eq!(Gateway::open(&disk, SMALL).unwrap().payer.role(), Role::Standby);
-
-    let (disk, mut log, _) = refusing();
-    let larger = Limits { disk_bytes: 40_000_000, ..SMALL };
-    let mut gateway = Gateway::open_unconfirmed(&disk, larger).unwrap();
-    gateway.finish(&mut log).unwrap();
-    gateway.check(&log).unwrap();
-
-    let (_, mut log, mut gateway) = refusing();
-    gateway.wait(&mut log, HOUR - HOUR / 60).unwrap();
-    assert_eq!(gateway.payer.role(), Role::Starting);
-    gateway.wait(&mut log, HOUR / 30).unwrap();
-    assert_eq!(unconfirmed_before(&gateway), None);
-    gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
-}
-
-#[test]
-fn a_folder_that_has_forgotten_keys_within_that_retention_reads_them_again_only_if_they_fit() {
     for is_own in [false, true] {
-        let (disk, mut log) = folder_of_ec3b636a(100, is_own);
-        let longer = Limits { keep: 24 * HOUR, ..SMALL };
-        let mut gateway = Gateway::open(&disk, longer).unwrap();
-        gateway.run_until(&mut log, |it| it.now >= HOUR / 100).unwrap();
-        assert!(
-            gateway.payer.role() == Role::Starting && gateway.payer.lacks_batches_for().is_some()
-        );
-        assert!((90_000..100_000).all(|key| gateway.position(key).unwrap().is_some()));
-
-        let mut gateway =
-            Gateway::open(&disk, Limits { disk_bytes: 40_000_000, ..longer }).unwrap();
+        let (disk, mut log, mut gateway) = refusing(is_own);
+        disk.leave_room(10 * SMALL.disk_bytes);
         gateway.finish(&mut log).unwrap();
         gateway.check(&log).unwrap();
+
+        let (_, mut log, mut gateway) = refusing(is_own);
+        gateway.wait(&mut log, HOUR - HOUR / 60).unwrap();
+        assert_eq!(gateway.payer.role(), Role::Starting);
+        gateway.wait(&mut log, HOUR / 30).unwrap();
+        gateway.pay(&mut log, 200_000..201_000, 1).unwrap();
     }
 }

@@ -61,6 +61,15 @@ async fn a_standby_takes_no_key_until_it_has_the_operators_word_or_a_copy_of_a_f
     }
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn an_empty_folder_pays_no_key_of_an_outbox_again_whatever_its_operator_says() {
+    let cluster = upgraded("190bdfcc");
+    let (_gateway, app) = start_in(&cluster, "empty", 0, &["--forget-earlier-keys"]);
+    let (retried, first) = (pay(&app, "settled").await, &earlier_answers(&cluster)["settled"]);
+    assert!(position(&retried) == position(first), "known issue: it is paid again");
+}
+
 /// The log has no trace of a key that got 410, so any key that a backup lacks may be one.
 #[tokio::test]
 async fn a_backup_of_an_outbox_pays_no_key_that_its_original_may_have_cancelled() {
