@@ -12,8 +12,8 @@ use serde::Deserialize;
 use tidelog_chain::{Number, Predecessors, Signing};
 use tidelog_core::{Slot, codec};
 
+use super::entry::{Entry, Progress, warn_of_loss};
 use super::frames::Files;
-use super::journal::{Entry, Progress, warn_of_loss};
 use super::label::Owner;
 use super::replay::Replay;
 use crate::Error;

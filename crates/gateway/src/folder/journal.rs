@@ -9,10 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tidelog_chain::{Backlog, Change, Number, Pending, Predecessors, Request, Signing};
 use tidelog_core::{Slot, codec};
 
+use super::entry::{Entry, Progress, warn_of_loss};
 use super::frames::{Appender, Files, numbered};
 use super::label::Owner;
 use super::replay::Replay;
@@ -20,30 +20,6 @@ use super::{former_journal, parity};
 use crate::Error;
 
 const FOLDER: &str = "journal";
-
-/// Where a copy stands after one round of work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Progress {
-    /// No pending key has a lower number.
-    pub first_pending: Number,
-    /// The number of the next new key.
-    pub next_number: Number,
-    /// No batch before this slot has a pending key.
-    pub absent_before: Slot,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Entry {
-    pub owner: Owner,
-    pub clock: Duration,
-    pub progress: Progress,
-    /// The envelopes of the keys that were taken since the last entry. They have the highest numbers.
-    pub taken: Vec<(Bytes, Predecessors)>,
-    /// How many changes all earlier entries have, which shows whether one of those is lost.
-    pub changes_before: u64,
-    pub changes: Vec<Change>,
-    pub signings: Vec<Signing>,
-}
 
 /// A file that is no longer written to.
 struct Closed {
@@ -222,8 +198,4 @@ fn read(files: &Files, path: &str, owner: Owner, replay: &mut Replay) -> Result<
         has_entry = true;
     }
     Ok(has_entry)
-}
-
-pub fn warn_of_loss(path: &str) {
-    tracing::warn!("{path} is damaged, so some pending keys are paid only when they are retried");
 }

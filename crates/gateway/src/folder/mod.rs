@@ -18,6 +18,7 @@
 //! After any error it must be dropped, and opened again.
 
 mod ages;
+mod entry;
 mod filter;
 mod former_acks;
 mod former_ages;

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use tidelog_chain::{Backlog, Change, Number, Predecessors, Request, Signing};
 use tidelog_core::Envelope;
 
-use super::journal::{Entry, Progress};
+use super::entry::{Entry, Progress};
 
 struct Key {
     /// `None` once it is no longer pending. It may still link its successors to an earlier key.
