@@ -147,3 +147,18 @@ async fn an_installed_gateway_pays() {
     app.pay("first", "", "pay alice 10").await;
     assert_eq!(app.log(0, "").await.len(), 1);
 }
+
+/// systemd gives every command of a unit the environment file, which the service's user can write.
+#[test]
+fn no_unit_runs_a_command_with_more_rights_than_its_service() {
+    for name in ["tidelog", "tidelog-mirror", "tidelog-gateway"] {
+        let unit = fs::read_to_string(format!("{DEPLOY}/{name}.service")).unwrap();
+        assert!(
+            unit.contains(&format!("\nUser={name}\n")) && !unit.contains("PermissionsStartOnly")
+        );
+        for line in unit.lines().filter(|it| it.starts_with("Exec")) {
+            let command = line.split_once('=').unwrap().1.trim_start_matches(['-', '@', ':']);
+            assert!(!command.starts_with(['+', '!']), "{name}: {line}");
+        }
+    }
+}
