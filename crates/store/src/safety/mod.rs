@@ -378,10 +378,10 @@ impl Safety {
         let mut recent = writing.own.manifest.last.saturating_sub(RETIRED_SEGMENTS as u32);
         let mut bytes = 0;
         for location in newest_first.iter().take(RETIRED_SEGMENTS * BATCHES_PER_SEGMENT) {
-            bytes += location.size.saturating_sub(FRAME_OVERHEAD) as usize;
-            if bytes > RETIRED_SEGMENTS * self.settings.segment_bytes as usize {
+            if bytes >= RETIRED_SEGMENTS * self.settings.segment_bytes as usize {
                 break;
             }
+            bytes += location.size.saturating_sub(FRAME_OVERHEAD) as usize;
             recent = recent.min(location.segment);
         }
         let keep_from = unordered.map(|kept| kept.location.segment).fold(recent, u32::min);

@@ -129,9 +129,18 @@ impl RetryCache {
         self.evict();
     }
 
+    /// A batch goes as a whole, and so only once its newest transaction is beyond a limit. The size
+    /// of that is known only if it is the batch's only one.
+    fn is_oldest_beyond_limits(&self) -> bool {
+        let Some(oldest) = self.batches.front() else { return false };
+        let newest_bytes = if oldest.ids.len() == 1 { oldest.bytes } else { 1 };
+        self.bytes - oldest.bytes + newest_bytes > BYTES
+            || self.places.len() >= TRANSACTIONS + oldest.ids.len()
+            || self.batches.len() > BATCHES
+    }
+
     fn evict(&mut self) {
-        while self.bytes > BYTES || self.places.len() > TRANSACTIONS || self.batches.len() > BATCHES
-        {
+        while self.is_oldest_beyond_limits() {
             let Some(entry) = self.batches.pop_front_if(|entry| entry.slot.is_some()) else {
                 break;
             };
@@ -232,4 +241,25 @@ async fn from_log(store: &Store, log: &Reader, share: &Share, own: OwnBatch) -> 
     let slot = own.slot.or_else(ordered_since)?;
     let entry = log.entry(slot, Payer { share, bytes_per_s: None }).await.ok()?;
     entry.batch.filter(|_| entry.header.root == own.root)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_transaction_within_the_limits_is_found_wherever_they_cut_a_batch() {
+        for (count, size) in [(1, 1_000_003), (7, 1_000_003), (9973, 8), (31_001, 250), (61, 8)] {
+            let id = |number: usize| Id::of(&number.to_be_bytes());
+            let within = (BYTES / size).min(TRANSACTIONS).min(BATCHES * count);
+            let mut cache = RetryCache::default();
+            for batch in 0..within / count + 3 {
+                let (root, end) = (Digest::of(&batch.to_be_bytes()), (batch + 1) * count);
+                cache.add(root, 0, (end - count..end).map(id).collect(), count * size);
+                cache.ordered(root, Slot(batch as u64));
+                assert!(cache.find(&id(end.saturating_sub(within))).is_some(), "{count} of {size}");
+            }
+            assert!(cache.find(&id(0)).is_none(), "{count} of {size}");
+        }
+    }
 }
