@@ -148,8 +148,10 @@ impl Members {
             ways.insert(*source, way);
         }
         let mut connections = before.map(|it| it.connections.clone()).unwrap_or_default();
-        let is_named =
-            |id: &NodeId| named_by_token(&cluster, options).is_none_or(|it| it.contains(id));
+        let is_named = |id: &NodeId| {
+            named_by_token(&cluster, options).is_none_or(|it| it.contains(id))
+                && stranger_at_url(&cluster, options).is_none()
+        };
         let shown_token = Some(first_home.id).filter(is_named);
         let faults = connect(&mut connections, &ways, options, shown_token);
 
@@ -330,14 +332,35 @@ fn mirrors_ever(cluster: &Cluster) -> Vec<Node> {
     cluster.mirrors.iter().chain(chartered).map(|it| it.node.clone()).collect()
 }
 
-/// The nodes that the token may go to, if it limits them. A URL is the user's own word on where it goes.
+/// The nodes that the token may go to, if it limits them. With a URL, only [`stranger_at_url`] does.
 fn named_by_token(cluster: &Cluster, options: &Options) -> Option<BTreeSet<NodeId>> {
     let is_url = matches!(options.via, Some(Via::Url(_)));
     token::nodes_of(options.credentials.token.as_ref().filter(|_| !is_url)?, cluster)
 }
 
+/// The node that is listed at the URL of [`Options::via`], if the token is known to be for another.
+/// Any other URL may lead to the token's node through a tunnel or a proxy.
+fn stranger_at_url(cluster: &Cluster, options: &Options) -> Option<Node> {
+    let Some(Via::Url(url)) = &options.via else { return None };
+    let named = token::nodes_of(options.credentials.token.as_ref()?, cluster)?;
+    let mirrors = cluster.present_mirrors();
+    let mut listed = cluster.validators();
+    listed.extend(mirrors.nodes().map(|(node, _)| node.clone()));
+    let plain =
+        |url: &str| url.split("://").last().map(|it| it.trim_end_matches('/').to_lowercase());
+    listed.retain(|it| plain(&it.addresses.client) == plain(url));
+    let is_elsewhere = !named.is_empty() && listed.iter().all(|it| !named.contains(&it.id));
+    listed.pop().filter(|_| is_elsewhere)
+}
+
 /// Refuses a token that is for another node than `home`. That of a node which has left counts as not given.
 fn check_token(cluster: &Cluster, options: &Options, home: &Node) -> Result<(), Error> {
+    if let Some(Node { operator, addresses, .. }) = stranger_at_url(cluster, options) {
+        return Err(Error::Setup(format!(
+            "the token is not for {}, which is listed at {} and could misuse it; name the node that it is for",
+            operator.name, addresses.client
+        )));
+    }
     let Some(named) = named_by_token(cluster, options).filter(|it| !it.contains(&home.id)) else {
         return Ok(());
     };

@@ -245,6 +245,9 @@ fn a_new_token_opens_its_own_node_and_is_refused_for_any_other() {
         forget_handovers(&cluster);
         until("it answers", || cluster.run(&status(name), b"").status.success());
         assert!(cluster.refusal(&status("1")).contains(&format!("the token is for {name}")));
+        let other = format!("http://127.0.0.1:{}/", cluster.client_port(1));
+        let by_url = ["status", "--via", &other, "--token-file", "token"];
+        assert!(cluster.refusal(&by_url).contains("the token is not for node-1"));
     }
 }
 
