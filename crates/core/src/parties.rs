@@ -12,7 +12,7 @@ use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{self, byte_array};
-use crate::{Envelope, Payers, Slot, is_name};
+use crate::{Envelope, Hasher, Payers, Slot, is_name};
 
 byte_array! {
     /// The public half of a party's X25519 key.
@@ -26,6 +26,9 @@ impl ViewPublicKey {
         point.is_some_and(|it| !it.is_small_order() && it.to_montgomery().0 == self.0)
     }
 }
+
+/// How much of a view key that is struck off is a hash.
+const VOID_BYTES: usize = 26;
 
 /// A payer, or a firm that has no account and is only paid.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +47,30 @@ impl Party {
     /// All that it owns, written as `topics` are.
     pub fn patterns(&self) -> impl Iterator<Item = String> {
         [self.name.clone(), format!("{}/*", self.name)].into_iter().chain(self.topics.clone())
+    }
+
+    /// Gives it a view key whose secret nobody knows, as everybody can check: a hash of its name,
+    /// and then `epoch` and the first number that makes those a point (rule Y1).
+    pub fn strike_off(&mut self, epoch: u64) {
+        let key = |attempt: u8| {
+            let mut bytes = [0; 32];
+            bytes[..VOID_BYTES].copy_from_slice(&self.void_prefix());
+            bytes[VOID_BYTES..30].copy_from_slice(&epoch.to_le_bytes()[..30 - VOID_BYTES]);
+            bytes[30] = attempt;
+            ViewPublicKey(bytes)
+        };
+        let found = (0..=u8::MAX).map(key).find(ViewPublicKey::is_sound);
+        self.view_key = found.expect("every other number is a point");
+    }
+
+    /// Whether its view key is [struck off](Self::strike_off).
+    pub fn is_struck_off(&self) -> bool {
+        self.view_key.0.starts_with(&self.void_prefix())
+    }
+
+    fn void_prefix(&self) -> [u8; VOID_BYTES] {
+        let hash = Hasher::new(b"tidelog/void-view-key/").bytes(self.name.as_bytes()).finish();
+        std::array::from_fn(|at| hash.0[at])
     }
 }
 

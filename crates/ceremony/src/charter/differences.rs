@@ -91,13 +91,10 @@ fn leavers(proposal: &Proposal) -> Vec<String> {
         lines.push(format!(
             "Transactions that {name} has accepted and not saved are dropped, so their clients must send them again."
         ));
-        if let Some(payer) = next.payers.iter().find(|it| it.name == name && it.can_pay()) {
-            lines.push(format!(
-                "{name} remains a payer, and so keeps its access to client ports. To end that, draft again with \
-                 `--strike-key {}=all`.",
-                payer.account
-            ));
-        }
+        lines.push(format!(
+            "No charter says which payers and parties belong to the firm of {name}. Each keeps its access to client \
+             ports unless all its keys are struck off, with `--strike-key NAME=all`."
+        ));
     }
     lines
 }

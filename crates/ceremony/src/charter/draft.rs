@@ -65,6 +65,20 @@ impl Change {
         let (protocol, key_retention) = (Some(Protocol::CURRENT), self.key_retention.clone());
         *self == Self { protocol, key_retention, ..Self::default() }
     }
+
+    /// The second of two values for one thing would silently replace the first.
+    fn refuse_repeats(&self, cluster_file: &Path) -> Result<(), FileError> {
+        let flags =
+            [("--peer", &self.peers), ("--client", &self.clients), ("--contact", &self.contacts)];
+        for (flag, values) in flags {
+            let mut seen = BTreeSet::new();
+            if let Some((name, _)) = values.iter().find(|(name, _)| !seen.insert(name)) {
+                let problem = format!("{flag} is given twice for {name}");
+                return Err(FileError::new(cluster_file, problem, CORRECT));
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The charter that follows the newest of `cluster`, which was read from `cluster_file`, with `change` made.
@@ -78,6 +92,7 @@ pub fn draft(
     if present.terms().protocol < Protocol::CURRENT && !change.is_cut_over() {
         return Err(FileError::new(cluster_file, only_cut_over(present.terms()), CUT_OVER_FIRST));
     }
+    change.refuse_repeats(cluster_file)?;
     let mut terms = present.draft_next();
     if cluster.epoch() == 0 {
         terms.mirrors = cluster.mirrors.clone();
@@ -121,7 +136,7 @@ pub fn draft(
     terms.expel(&expelled(cluster, &terms, &change.expel, cluster_file)?);
     let present_retention = terms.settings().key_retention;
     let retention = change.key_retention.apply(present_retention, &terms.payers, cluster_file)?;
-    let parties = change.parties.apply(present.terms(), &change.payers.add, cluster_file)?;
+    let parties = change.parties.apply(present.terms(), &change.payers, cluster_file)?;
     terms.amend(change.protocol.unwrap_or(terms.protocol), |it| {
         (it.key_retention, it.parties) = (retention, parties);
     });

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use tidelog_core::{
     Account, Cluster, FileError, KeyNumber, NumberedKey, Party, Payer, PayerPublicKey, Payers,
+    Terms,
 };
 
 use crate::payers::load;
@@ -17,7 +18,8 @@ pub struct PayerChange {
     pub add: Vec<PathBuf>,
     /// Accounts, each with the `.payer` file whose keys replace all of its own.
     pub replace: Vec<(String, PathBuf)>,
-    /// Accounts, each with the number of a key to strike off, or `None` for all.
+    /// Accounts, each with the number of a key to strike off, or `None` for all. That can also name a
+    /// party without an account, which loses its view key.
     pub strike: Vec<(String, Option<KeyNumber>)>,
 }
 
@@ -36,10 +38,19 @@ impl PayerChange {
                 list.push(Payer { account, name: name.clone(), keys });
             }
         }
+        let mut replaced = BTreeSet::new();
         for (account, path) in &self.replace {
-            replace_keys(find(&mut list, account, cluster_file)?, path)?;
+            let payer = find(&mut list, account, cluster_file)?;
+            if !replaced.insert(payer.account) {
+                let problem = format!("account {} is given new keys twice", payer.account);
+                return Err(FileError::new(path, problem, "give --payer-keys one file for each"));
+            }
+            replace_keys(payer, path)?;
         }
-        for (account, number) in &self.strike {
+        let payees = self.struck_payees(cluster.charter().terms());
+        for (account, number) in
+            self.strike.iter().filter(|(it, number)| number.is_some() || !payees.contains(it))
+        {
             let payer = find(&mut list, account, cluster_file)?;
             strike(payer, *number, &used).map_err(|problem| {
                 let numbers = Vec::from_iter(payer.keys.iter().map(|it| it.number.to_string()));
@@ -49,11 +60,26 @@ impl PayerChange {
         let remedy = "use each .payer file once, and make new keys with `tidelog found payer`";
         Payers::new(list).map_err(|error| FileError::new(cluster_file, error, remedy))
     }
+
+    /// The parties of `present` that have no account, and whose keys are all to be struck off.
+    pub(super) fn struck_payees(&self, present: &Terms) -> Vec<String> {
+        let parties = present.settings().parties;
+        let is_payee = |name: &&String| {
+            parties.get(name).is_some() && !present.payers.iter().any(|it| fits(it, name))
+        };
+        let wholly = self.strike.iter().filter(|(_, number)| number.is_none());
+        wholly.map(|(name, _)| name).filter(is_payee).cloned().collect()
+    }
 }
 
-/// Whether `given` is the number of the account of `payer`, or its name.
+/// Whether `given` is the number of the account of `payer`, its name, or both as `NAME#NUMBER`.
+/// A name can be all digits, so only `#NUMBER` always fits just one account.
 pub(super) fn fits(payer: &Payer, given: &str) -> bool {
-    payer.name == given || payer.account.0.to_string() == given
+    let number = payer.account.0.to_string();
+    match given.split_once('#') {
+        Some((name, given)) => given == number && (name.is_empty() || name == payer.name),
+        None => payer.name == given || number == given,
+    }
 }
 
 pub(super) fn find<'a>(
@@ -69,7 +95,7 @@ pub(super) fn find<'a>(
                 true => format!("no account is called {given:?}"),
                 false => format!("{given:?} fits the accounts {numbers:?}"),
             };
-            Err(FileError::new(file, problem, "give a number or a name that fits one account"))
+            Err(FileError::new(file, problem, "name one account, if need be as NAME#NUMBER"))
         }
     }
 }

@@ -27,7 +27,7 @@ impl RetentionChange {
     /// Gives `account` the retention that its gateways have `stated`, unless it sets a longer default.
     pub fn keep_at_least(&mut self, account: Account, stated: Duration) {
         let seconds = u32::try_from(stated.as_secs()).unwrap_or(u32::MAX);
-        self.accounts.push((account.0.to_string(), seconds.max(self.default.unwrap_or(1))));
+        self.accounts.push((format!("#{}", account.0), seconds.max(self.default.unwrap_or(1))));
     }
 
     /// What it makes of `present`, for the `payers` of a charter drafted from `cluster_file`.

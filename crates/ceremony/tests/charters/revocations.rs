@@ -2,10 +2,11 @@
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
+use std::time::Duration;
 
 use tidelog_ceremony::charter::{Change, PayerChange, Proposal, cautions, differences};
-use tidelog_ceremony::{MirrorChange, change_mirrors, enrol_mirror};
-use tidelog_core::{Charter, KeyNumber, Node, NodeId, Payers, Protocol, Terms};
+use tidelog_ceremony::{MirrorChange, change_mirrors, enrol_mirror, enrol_payer};
+use tidelog_core::{Account, Charter, KeyNumber, Node, NodeId, Payers, Protocol, Terms};
 
 use crate::consortium::{Consortium, assert_refused};
 
@@ -129,4 +130,26 @@ fn a_node_can_join_after_a_charter_with_the_last_id() {
         assert!(refusal.to_string().contains(cause), "{refusal}");
     }
     firms.begin(&second);
+}
+
+#[test]
+fn an_account_can_be_named_though_a_payers_name_is_its_number() {
+    let firms = Consortium::new();
+    let file = enrol_payer(&firms.path("1"), &firms.path(""), "1", 1, 1, &[]).unwrap().file;
+    let payers = PayerChange { add: vec![file], ..PayerChange::default() };
+    firms.begin(&firms.draft(&Change { payers, ..Change::default() }).unwrap());
+    let strike = |given: &str| {
+        let payers = PayerChange { strike: vec![(given.into(), None)], ..PayerChange::default() };
+        firms.draft(&Change { payers, ..Change::default() })
+    };
+    assert_refused(strike("1"), "fits the accounts [1, 2]");
+    for (given, struck) in [("#1", 1), ("payer-1#1", 1), ("1#2", 2)] {
+        let next = strike(given).unwrap().next;
+        let unable = next.terms().payers.iter().filter(|it| !it.can_pay());
+        assert_eq!(Vec::from_iter(unable.map(|it| it.account.0)), [struck]);
+    }
+    let mut change = Change::default();
+    change.key_retention.keep_at_least(Account(1), Duration::from_secs(7));
+    let retention = firms.draft(&change).unwrap().next.terms().settings().key_retention;
+    assert_eq!(retention.of(Account(1)), Duration::from_secs(7));
 }

@@ -54,7 +54,7 @@ pub struct Args {
     /// Replace all keys of an account with those of a .payer file. ACCOUNT is its number or its payer's name
     #[arg(long, value_name = "ACCOUNT=FILE", value_parser = pair::<String, PathBuf>)]
     payer_keys: Vec<(String, PathBuf)>,
-    /// Strike off the key of an account that has this number, or `all` of them
+    /// Strike off the key of an account that has this number, or `all` of them. With `all`, ACCOUNT can also name a party that is only paid
     #[arg(long, value_name = "ACCOUNT=NUMBER", value_parser = struck_key)]
     strike_key: Vec<(String, Option<KeyNumber>)>,
     /// Add the party of this .party file, which `tidelog view-key new` writes, or give it that view key and those topics too

@@ -114,7 +114,7 @@ impl Sources {
         }
         let listed = credentials(config).filter(|(client, _)| self.members.admit(client));
         let listed = listed.map(|(client, credential)| {
-            let is_for_keys = config.terms_for_keys_of(&client.name) == Some(client);
+            let is_for_keys = config.restriction_of_keys_of(&client.name) == Some(client);
             (client.clone(), credential, is_for_keys)
         });
         let by_key = self.members.keys.iter().filter(|_| config.certificate.is_some());
@@ -164,10 +164,13 @@ fn terms_of_key(
         rights: vec![Right::Submit, Right::Read],
         ..ClientEntry::default()
     });
-    let mut terms = config.terms_for_keys_of(name).cloned().or(unlisted)?;
+    let admitting = config.entry_for_keys_of(name).cloned().or(unlisted)?;
+    let mut terms = config.restriction_of_keys_of(name).unwrap_or(&admitting).clone();
     terms.name = name.into();
+    terms.rights.retain(|it| admitting.rights.contains(it));
     terms.rights.retain(|it| *it == Right::Read || matches!(key, MemberKey::Payer(_)));
-    (!terms.rights.is_empty() && members.admit(&terms)).then_some(terms)
+    let has_member = |it: &ClientEntry| it.member.is_none() || members.admit(it);
+    (!terms.rights.is_empty() && has_member(&terms) && has_member(&admitting)).then_some(terms)
 }
 
 fn entry(client: ClientEntry, credential: Credential, rates: Arc<Rates>) -> Entry<Client> {
@@ -207,6 +210,44 @@ impl From<Error> for PortError {
                 }
                 .into(),
             },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidelog_core::PayerPublicKey;
+
+    use super::*;
+
+    #[test]
+    fn an_entry_with_a_token_takes_rights_from_its_namesakes_keys_and_gives_them_none() {
+        use Right::{Read, Submit};
+        let choices: [Option<&[Right]>; 5] =
+            [None, Some(&[]), Some(&[Read]), Some(&[Submit]), Some(&[Submit, Read])];
+        let rights = |admits_unlisted_keys, listed: [Option<&[Right]>; 3]| {
+            let kinds = [("acme", false), ("acme", true), ("*", true)];
+            let entries = kinds.into_iter().zip(listed).filter_map(|((name, charter_keys), it)| {
+                let (name, rights) = (name.into(), it?.to_vec());
+                Some(ClientEntry { name, charter_keys, rights, ..ClientEntry::default() })
+            });
+            let config = PortConfig { clients: Some(entries.collect()), ..PortConfig::default() };
+            let mut members = Members::default();
+            members.admits_unlisted_keys = admits_unlisted_keys;
+            let key = MemberKey::Payer(PayerPublicKey([0; 32]));
+            terms_of_key(&config, &members, "acme", &key).map(|it| it.rights).unwrap_or_default()
+        };
+        for is_new_cluster in [false, true] {
+            for (own, all) in choices.into_iter().flat_map(|it| choices.map(|all| (it, all))) {
+                let without = rights(is_new_cluster, [None, own, all]);
+                let unlisted = is_new_cluster.then_some(&[Submit, Read][..]);
+                assert_eq!(without, own.or(all).or(unlisted).unwrap_or_default());
+                for token in choices.into_iter().flatten() {
+                    let left = without.iter().filter(|it| own.is_some() || token.contains(it));
+                    let with = rights(is_new_cluster, [Some(token), own, all]);
+                    assert_eq!(with, Vec::from_iter(left.copied()));
+                }
+            }
         }
     }
 }

@@ -29,7 +29,7 @@ pub struct PortConfig {
 #[serde(deny_unknown_fields)]
 pub struct ClientEntry {
     /// For error messages. If a validator or mirror of this name leaves, the client loses its access.
-    /// If a payer or party has this name, the entry's rights and limits also hold for its keys.
+    /// If a payer or party has this name, the entry also restricts its keys, but never admits them.
     pub name: String,
     /// The validator, mirror or payer that it belongs to, if that has another name. It then has access only while
     /// the charter lists that member.
@@ -87,15 +87,19 @@ impl PortConfig {
         self.clients.is_some()
     }
 
-    /// The entry that states the rights and limits for the keys of the payer or party called `name`.
-    pub(super) fn terms_for_keys_of(&self, name: &str) -> Option<&ClientEntry> {
-        let find = |name, charter_keys| {
-            self.clients
-                .iter()
-                .flatten()
-                .find(|it| it.name == name && it.charter_keys == charter_keys)
-        };
-        find(name, true).or_else(|| find(name, false)).or_else(|| find("*", true))
+    fn entry(&self, name: &str, charter_keys: bool) -> Option<&ClientEntry> {
+        let mut entries = self.clients.iter().flatten();
+        entries.find(|it| it.name == name && it.charter_keys == charter_keys)
+    }
+
+    /// The entry that admits the keys of the payer or party called `name`.
+    pub(super) fn entry_for_keys_of(&self, name: &str) -> Option<&ClientEntry> {
+        self.entry(name, true).or_else(|| self.entry("*", true))
+    }
+
+    /// The entry with a credential of its own that also restricts those keys.
+    pub(super) fn restriction_of_keys_of(&self, name: &str) -> Option<&ClientEntry> {
+        self.entry(name, false).filter(|_| self.entry(name, true).is_none())
     }
 
     /// Notes that the port has a list, if it has, and returns whether it may ever have had one. The note is both in the
@@ -117,8 +121,9 @@ impl PortConfig {
             }
             return Ok(!found.is_empty());
         }
-        let is_recorded =
-            |mark: &&PathBuf| mark.exists() || durable::write_file(mark, &[], 0o666).is_ok();
+        let is_recorded = |mark: &&PathBuf| {
+            durable::write_file(mark, &[], durable::PUBLIC).is_ok() || mark.exists()
+        };
         if marks.iter().filter(is_recorded).count() == 0 {
             tracing::warn!(
                 "cannot write {marks:?}, so its client port would open at a start without its list"

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tidelog_api::key_in_token;
-use tidelog_core::{Charter, Cluster, Digest, MemberKey, NodeId, Protocol, Verifier};
+use tidelog_core::{Charter, Cluster, Digest, MemberKey, NodeId, Party, Protocol, Verifier};
 
 use super::config::ClientEntry;
 
@@ -18,7 +18,7 @@ pub struct Members {
     present: BTreeSet<String>,
     former: BTreeSet<String>,
     /// The keys of the payers and parties, with their names. A party never leaves the charter, so
-    /// that of a former member is left out here.
+    /// the key of one that [is shut out](is_shut_out) is left out here.
     pub(super) keys: Vec<(String, MemberKey)>,
     /// Whether a key that no entry covers is admitted. In a cluster that is older than rule Y7, a
     /// list may keep a firm out by lacking it, and the log is in the clear.
@@ -65,7 +65,7 @@ impl Members {
         }
         for party in rules.parties.iter() {
             let key = (party.name.clone(), MemberKey::View(party.view_key));
-            members.keys.extend((!members.has_left(&party.name)).then_some(key));
+            members.keys.extend((!is_shut_out(party, &charters)).then_some(key));
         }
         members.admits_unlisted_keys = charters[0].terms().protocol >= Protocol::TIMESTAMPED;
         let is_founder = charters[0].terms().seats.iter().any(|it| it.node.id == me);
@@ -103,4 +103,28 @@ impl Members {
         }
         is_admitted
     }
+}
+
+/// Whether `party` is a payer whose signing keys are all struck off, or has no account and was
+/// expelled. Only the expulsions of 0.4.0 need the second, since they did not strike its view key off.
+fn is_shut_out(party: &Party, charters: &[Arc<Charter>]) -> bool {
+    let terms = || charters.iter().map(|it| it.terms());
+    let payers = terms().next_back().into_iter().flat_map(|it| it.payers.iter());
+    let accounts = Vec::from_iter(payers.filter(|it| it.name == party.name));
+    if !accounts.is_empty() {
+        return !accounts.iter().any(|it| it.can_pay());
+    }
+    let holders = terms().flat_map(|it| &it.seats).map(|it| &it.node);
+    let namesakes =
+        BTreeSet::from_iter(holders.filter(|it| it.operator.name == party.name).map(|it| it.id));
+    !namesakes.is_empty()
+        && charters.iter().any(|it| {
+            it.terms().expelled().iter().any(|id| namesakes.contains(id))
+                && it
+                    .signers()
+                    .rules()
+                    .parties
+                    .get(&party.name)
+                    .is_some_and(|then| then.view_key == party.view_key)
+        })
 }

@@ -203,7 +203,8 @@ async fn a_payee_that_was_down_for_a_rotation_and_one_that_gets_its_key_late_are
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_entry_with_a_members_name_gives_its_keys_their_rights_and_their_one_rate() {
-    let entries = "[[port.clients]]\nname = '*'\ncharter_keys = true\nrights = []\n\
+    let entries = "[[port.clients]]\nname = '*'\ncharter_keys = true\nrights = ['read', 'submit']\n\
+                   [[port.clients]]\nname = 'payer-2'\ncharter_keys = true\nrights = []\n\
                    [[port.clients]]\nname = 'payer-1'\ncharter_keys = true\nrights = ['read']\n\
                    [[port.clients]]\nname = 'payer-0'\nrights = ['read', 'submit']\n\
                    submit_bytes_per_s = 1\ntoken_sha256 = 'HASH'";
@@ -228,6 +229,41 @@ async fn the_entry_with_a_members_name_gives_its_keys_their_rights_and_their_one
     cluster.signal(0, Signal::HUP);
     let ending = tokio::time::timeout(TIMEOUT, stream).await.unwrap().unwrap();
     assert!(ending.to_string().contains("denies access"), "{ending}");
+
+    // The entry with the token admits no key by itself.
+    let all = "'*'\ncharter_keys = true\nrights = ";
+    cluster.edit(&cluster.config(0), &format!("{all}['read', 'submit']"), &format!("{all}[]"));
+    cluster.signal(0, Signal::HUP);
+    let denied = async { while rights(&limited).await != [false; 2] {} };
+    tokio::time::timeout(TIMEOUT, denied).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_firm_that_is_only_paid_reads_until_its_key_is_struck_off_whichever_nodes_leave() {
+    let mut cluster = Cluster::mirrored(1);
+    for name in ["mirror-4", "crow"] {
+        cluster.ok(&["view-key", "new", name, "--dir", &format!(".tidelog/keys-{name}")]);
+    }
+    cluster.change_charter(&["--party", "mirror-4.party", "crow.party"]);
+    cluster.change_charter(&["--remove-mirror=mirror-4", "--agree=0", "--strike-key=crow=all"]);
+    (0..4).for_each(|node| until("it has entered", || cluster.status(node)["epoch"] == 2));
+    (0..5).for_each(|node| cluster.kill(node));
+    let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let (pem, key) = (cluster.path("port.pem"), cluster.path("port.key"));
+    fs::write(&pem, certified.cert.pem()).unwrap();
+    fs::write(&key, certified.signing_key.serialize_pem()).unwrap();
+    let locked = format!("[port]\ncertificate = {pem:?}\nkey = {key:?}\nclients = []\n[listen]");
+    cluster.edit(&cluster.config(0), "[listen]", &locked);
+    cluster.start(0);
+    let listens = || std::net::TcpStream::connect(("127.0.0.1", cluster.client_port(0))).is_ok();
+    until("it listens", listens);
+    for (name, wanted) in [("mirror-4", "200"), ("crow", "401")] {
+        let file = cluster.path(&format!(".tidelog/keys-{name}/view.keys"));
+        let key = ViewKeyFile::read(&file).unwrap().keys.remove(0);
+        let (mut stream, binding) = connect(&cluster, 0).await;
+        let proof = ViewProof::new(&key, challenge(&mut stream).await, &binding);
+        assert_eq!(status_after(stream, &[&[1], proof.0.as_flattened()].concat()).await, wanted);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
