@@ -74,7 +74,7 @@ class Founding:
             text = config.read_text()
             for key, port in ("peers", PEER_PORT + at), ("clients", PORT + at):
                 text = re.sub(f"(?m)^{key} = .*", f'{key} = "127.0.0.1:{port}"', text)
-            config.write_text(text)
+            config.write_text(text + "\n[witness]\nsame_disk = true\n")
             world.spawn(who, world.tidelog, "node", "--config", config)
         is_ready = until(lambda: call(PORT, "/readyz")[0] == 200, 60) is not None
         submit = "submit", "hello", "--cluster", self.root / "acme/cluster.toml", "--via", "acme"

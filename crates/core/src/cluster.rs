@@ -340,6 +340,8 @@ pub struct Cluster {
     pub former_mirrors: BTreeSet<NodeId>,
     /// Their names, by which ports shut their clients out.
     pub former_mirror_names: BTreeSet<String>,
+    /// Whether nobody relies on its log, so that validators on loopback drop two guards (rules T4 and X18).
+    pub is_rehearsal: bool,
     pub(crate) lineage: Lineage,
 }
 
@@ -357,6 +359,7 @@ impl Cluster {
             mirrors: Mirrors::default(),
             former_mirrors: BTreeSet::new(),
             former_mirror_names: BTreeSet::new(),
+            is_rehearsal: false,
             lineage: Lineage::default(),
         }
     }

@@ -34,6 +34,8 @@ struct Versioned {
 #[serde(deny_unknown_fields)]
 struct ClusterFile {
     version: u32,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    rehearsal: bool,
     fingerprint: Digest,
     epoch: u64,
     #[serde(with = "blob")]
@@ -153,6 +155,7 @@ impl Cluster {
             return Err(FileError::new(path, problem, "use the release that wrote the file"));
         }
         let ClusterFile {
+            rehearsal,
             fingerprint,
             epoch,
             coin_key,
@@ -263,6 +266,7 @@ impl Cluster {
         Self {
             former_mirrors,
             former_mirror_names,
+            is_rehearsal: rehearsal,
             ..Self::new(Arc::new(committee), addresses, operators)
         }
         .with_mirrors(mirrors, agree.unwrap_or(0))
@@ -356,6 +360,7 @@ impl Cluster {
         let mirror = self.mirrors.iter().cloned().map(MirrorTable::from).collect();
         let file = ClusterFile {
             version,
+            rehearsal: self.is_rehearsal,
             fingerprint,
             epoch,
             coin_key,

@@ -60,6 +60,7 @@ fn seven_firms_found_a_cluster_without_one_who_sends_garbage_and_it_saves() {
     assert_eq!(file.operators[id].contact, "extension 4");
     assert_eq!(file.committee.rules().quota(ValidatorId(id as u16)).bytes_per_s, 5_000_000);
     for (place, firm) in firms.iter().enumerate() {
+        cluster.edit(&format!("{firm}/cluster.toml"), "version =", "rehearsal = true\nversion =");
         cluster.start_from(place, &format!("{firm}/node.toml"));
     }
     (0..7).for_each(|node| cluster.until_voting(node));

@@ -31,6 +31,7 @@ mod readers;
 mod receipt_texts;
 mod reference;
 mod refusals;
+mod rehearsals;
 mod reloads;
 mod revocations;
 mod runbooks;

@@ -93,7 +93,7 @@ pub struct Listen {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Clock {
-    /// Whether a validator of a cluster on loopback doubts a clock that has leapt, as any other does.
+    /// Whether a validator of a rehearsal doubts a clock that has leapt, as any other does.
     // Gains a rehearsal of `tidelog clock confirm` on one machine. Off because a laptop's cluster is
     // often stopped overnight, and all its validators have the same clock. Turn it on to practise a
     // long outage, or for a log on loopback that somebody relies on. See journal/decisions/time/the-clock-rules.md.
@@ -142,7 +142,7 @@ pub struct Witness {
     /// one can keep versions, while this one keeps none of its many notes.
     pub bucket: Option<String>,
     /// Whether the witness may share the data folder's file system. It is then the folder `witness` beside this
-    /// file, unless another is named. By default that holds for a cluster on loopback.
+    /// file, unless another is named. By default that holds for a rehearsal.
     // Gains a rehearsal on several machines with no set-up. Off there because a snapshot of that file system
     // puts back the witness too, and the log can fork. Turn it on only for a log that nobody relies on, as the
     // lab does. See journal/decisions/recovery/an-exact-witness.md.

@@ -9,11 +9,11 @@ mod file;
 mod identity;
 mod key_file;
 pub mod proofs;
+mod rehearsal;
 mod secret;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -49,7 +49,7 @@ pub struct Config {
     pub(crate) me: Identity,
     /// What a mirror's operator has given as `--from`.
     pub(crate) from: Option<Slot>,
-    pub(crate) is_on_loopback: bool,
+    pub(crate) is_rehearsal: bool,
 }
 
 impl Config {
@@ -110,15 +110,13 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         catch_up(&file, &mut cluster)?;
-        // `[dial]` may lead from loopback to other machines, or to tunnels on loopback.
-        let is_listed_on_loopback = is_on_loopback(&cluster);
         redirect(&mut cluster, &file, path)?;
-        let is_on_loopback = is_listed_on_loopback && is_on_loopback(&cluster);
         let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
+        let is_rehearsal = rehearsal::holds(path, &cluster, coming.as_ref(), me.node);
         check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
         let config =
-            Self { path: path.to_owned(), file, cluster, coming, me, from: None, is_on_loopback };
+            Self { path: path.to_owned(), file, cluster, coming, me, from: None, is_rehearsal };
         let check =
             if config.me.is_mirror() { check::mirror_settings } else { check::validator_settings };
         check(&config.file).map_err(|(problem, remedy)| config.refuse(problem, &remedy))?;
@@ -214,12 +212,12 @@ impl Config {
 
     /// Whether its witness may share the data folder's file system (rule X18).
     pub(crate) fn is_witness_local(&self) -> bool {
-        self.file.witness.same_disk.unwrap_or(self.is_on_loopback)
+        self.file.witness.same_disk.unwrap_or(self.is_rehearsal)
     }
 
     /// Whether it takes its wall clock as confirmed, since it is part of a rehearsal (rule T4).
     pub(crate) fn always_believes_clock(&self) -> bool {
-        self.is_on_loopback && !self.file.clock.doubt_on_loopback
+        self.is_rehearsal && !self.file.clock.doubt_on_loopback
     }
 
     /// The path of `name` in the folder that holds `node.toml`.
@@ -335,16 +333,6 @@ impl Config {
     pub(crate) fn refuse(&self, problem: impl Display, remedy: &str) -> FileError {
         FileError::new(&self.path, problem, remedy)
     }
-}
-
-/// Whether most validators are on this machine. One is not enough, since an operator may list its own so.
-fn is_on_loopback(cluster: &Cluster) -> bool {
-    let is_local = |peer: &str| {
-        peer.starts_with("localhost:")
-            || peer.parse().is_ok_and(|it: SocketAddr| it.ip().is_loopback())
-    };
-    let all = cluster.validators();
-    2 * all.iter().filter(|it| is_local(&it.addresses.peer)).count() > all.len()
 }
 
 fn anchor(file: &mut NodeFile, folder: &Path) {

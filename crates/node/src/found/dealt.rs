@@ -14,7 +14,7 @@ use super::folder::{create_validator, write_file};
 use super::mirrors::create_mirror;
 use crate::config::{MirrorKey, NodeFile};
 
-/// A new cluster with every node's secrets.
+/// A new cluster with every node's secrets, which its cluster file calls a rehearsal.
 pub struct Dealt {
     /// Its public half.
     pub cluster: Cluster,
@@ -33,7 +33,8 @@ impl Dealt {
         let (committee, secrets) = deal(addresses.len(), rules, &mut ChaCha20Rng::from_seed(seed))?;
         let named = |id| Operator { name: format!("node-{id}"), contact: String::new() };
         let operators = (0..addresses.len()).map(named).collect();
-        let cluster = Cluster::new(Arc::new(committee), addresses, operators);
+        let mut cluster = Cluster::new(Arc::new(committee), addresses, operators);
+        cluster.is_rehearsal = true;
         Ok(Self { cluster, secrets, seed })
     }
 

@@ -55,7 +55,7 @@ impl Sites {
             bucket: bucket.filter(|_| config.file.archive.bucket.is_some()),
             bucket_options: config.file.archive.options.clone(),
             is_rehearsal: config.is_witness_local(),
-            first_witness: first_witness.ok().filter(|_| config.is_on_loopback).map(folder_site),
+            first_witness: first_witness.ok().filter(|_| config.is_rehearsal).map(folder_site),
         })
     }
 

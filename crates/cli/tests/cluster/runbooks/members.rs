@@ -47,6 +47,7 @@ impl Firms {
         }
         firms.run(
             "for step in deal check close finish; do for firm in firm-?; do tidelog found $step --dir $firm; done; done
+             sed -i '1i rehearsal = true' firm-?/cluster.toml
              rm -r exchange .tidelog/*; cp firm-0/cluster.toml .tidelog; mkdir ports",
         );
         let rcgen::CertifiedKey { cert, signing_key } =

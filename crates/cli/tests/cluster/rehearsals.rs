@@ -1,0 +1,34 @@
+//! Only a cluster that says it is a rehearsal drops its guards, and no address makes it one.
+
+use std::fs;
+
+use crate::harness::Cluster;
+
+const SAYS_SO: &str = "rehearsal = true\n";
+const CLUSTER_FILE: &str = ".tidelog/cluster.toml";
+
+#[test]
+fn a_validator_whose_peers_are_all_on_loopback_needs_a_witness_unless_it_is_told_to_rehearse() {
+    let cluster = Cluster::created(4);
+    let start = ["node", "--config", &cluster.config(0)];
+    // A folder of `dev` that is moved to real machines has its guards.
+    let [local, remote] =
+        ["127.0.0.1", "bank.example"].map(|it| format!("{it}:{}", cluster.peer_port(0)));
+    cluster.edit(CLUSTER_FILE, &local, &remote);
+    assert!(cluster.refusal(&start).contains("has no witness"));
+
+    // A firm with tunnels has only its own keys.
+    cluster.edit(CLUSTER_FILE, &remote, &local);
+    cluster.edit(CLUSTER_FILE, SAYS_SO, "");
+    (2..4).for_each(|it| fs::remove_dir_all(cluster.path(&format!(".tidelog/node-{it}"))).unwrap());
+    assert!(cluster.refusal(&start).contains("has no witness"));
+}
+
+#[test]
+fn a_folder_that_an_earlier_dev_has_made_is_still_a_rehearsal() {
+    let mut cluster = Cluster::created(4);
+    cluster.edit(CLUSTER_FILE, SAYS_SO, "");
+    cluster.start_all();
+    let payment = cluster.submit(0, "pay alice 10");
+    assert_eq!(cluster.log(0), [payment]);
+}
