@@ -12,7 +12,7 @@ use tidelog_core::{
     read_toml,
 };
 use tidelog_node::config::MirrorKey;
-use tidelog_node::found::{cannot_write, create_mirror, replace_file, write_file};
+use tidelog_node::found::{cannot_write, create_mirror, edit_file, write_file};
 use toml_edit::{Array, DocumentMut, value};
 
 use crate::roster::Application;
@@ -76,12 +76,14 @@ pub fn enrol_mirror(
 
 /// Makes `change` in a cluster file, whole or not at all, and returns the list that it then has.
 pub fn change_mirrors(cluster_file: &Path, change: &MirrorChange) -> Result<Mirrors, FileError> {
-    let before = Cluster::load(cluster_file)?.mirrors;
-    let added = change.add.iter().map(|path| load(path)).collect::<Result<_, _>>()?;
-    let (text, after) = changed(cluster_file, added, change)?;
-    if after != before {
-        replace_file(cluster_file, text)?;
-    }
+    let mut after = Mirrors::default();
+    edit_file(cluster_file, || {
+        let before = Cluster::load(cluster_file)?.mirrors;
+        let added = change.add.iter().map(|path| load(path)).collect::<Result<_, _>>()?;
+        let text;
+        (text, after) = changed(cluster_file, added, change)?;
+        Ok((after != before).then_some(text))
+    })?;
     Ok(after)
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, Digest, FileError, SecretKeys};
 use tidelog_node::config::{KeyFile, coin_seed_file, read_secret, write_secret};
-use tidelog_node::found::{NODE_FILE, cannot_write, replace_file};
+use tidelog_node::found::{NODE_FILE, cannot_write, edit_file};
 
 use crate::charter::{NodeFiles, Proposal};
 use crate::encryption::DecryptionKey;
@@ -88,7 +88,7 @@ impl NewCoin {
         let proposal = proposal
             .map_err(|why| FileError::new(&self.charter_file, why, "have it drafted again"))?;
         KeyFile::add_coin_share(&self.key_file, share)?;
-        replace_file(&self.charter_file, proposal.text())?;
+        edit_file(&self.charter_file, || Ok(Some(proposal.text())))?;
         Ok(proposal.next.hash())
     }
 }

@@ -133,7 +133,7 @@ pub async fn run(args: Args) -> Result<()> {
         }
     }
     if has_renewed {
-        let replaced = args.receipt.canonicalize().and_then(|it| replace_file(&it, &rewritten));
+        let replaced = replace_file(&args.receipt, &rewritten);
         replaced.with_context(|| format!("cannot rewrite {name}"))?;
     }
     Ok(())

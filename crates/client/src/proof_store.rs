@@ -1,18 +1,19 @@
 //! The folder in which a client keeps handover proofs, so that a restart does not take it back (rule H9).
 //!
 //! Each proof has a file of its own, which is named after its cluster and its epoch and is written whole or not at
-//! all. So any number of processes can share a folder with no lock, and none can undo what another has learned.
+//! all. So any number of processes can share a folder, and none can undo what another has learned.
 //!
 //! Beside each is an empty *note*, whose name lists the nodes that its handover has removed or moved. So a client can
 //! tell where its token may go while that proof is damaged.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use tidelog_core::{Charter, Cluster, NodeId, codec};
+use tidelog_files::{PUBLIC, create_folders, write_file};
 
 use crate::Error;
 
@@ -94,9 +95,13 @@ impl ProofStore {
             };
             BTreeSet::from_iter(nodes.map(|it| (it.id, (it.addresses.client, is_ousted(it.id)))))
         };
+        if cluster.epoch() == 0 {
+            return Ok(());
+        }
+        // This also syncs a proof that a killed process has left.
+        create_folders(&self.0)?;
         // The notes come first, since a full disk mostly has room for them.
         for (epoch, [before, after]) in (1..).zip(charters.array_windows()) {
-            fs::create_dir_all(&self.0)?;
             let mut note = note_prefix(cluster, epoch);
             note.extend(places(before).difference(&places(after)).map(|(id, _)| format!("-{id}")));
             // Without its note, a handover counts as having changed every node.
@@ -105,13 +110,7 @@ impl ProofStore {
         for (epoch, handover) in (1..).zip(cluster.handovers()) {
             let (path, bytes) = (self.path(cluster, epoch), codec::encode(&**handover));
             if !fs::read(&path).is_ok_and(|stored| stored == bytes) {
-                let mut draft =
-                    tempfile::Builder::new().make_in(&self.0, |it| File::create_new(it))?;
-                draft.write_all(&bytes)?;
-                draft.as_file().sync_all()?;
-                draft.persist(path)?;
-                #[cfg(unix)]
-                File::open(&self.0)?.sync_all()?;
+                write_file(&path, &bytes, PUBLIC)?;
             }
         }
         Ok(())

@@ -86,7 +86,7 @@ pub use archive_copy::{ArchiveCopy, Place};
 pub use archive_key::ArchiveKey;
 pub use blocks::Blocks;
 pub use commit::Commit;
-pub use disk::{Disk, FileId, FolderDisk, durable};
+pub use disk::{Disk, FileId, FolderDisk};
 #[cfg(feature = "memory-disk")]
 pub use disk::{MemoryDisk, ReadFault};
 pub use error::{Error, Result};
@@ -108,5 +108,6 @@ pub use settings::{Opening, Retention, Settings};
 pub use shard::ShardStore;
 pub use shard_fsck::{ShardInspection, fsck_shard};
 pub use store::Store;
+pub use tidelog_files as durable;
 pub use turns::{AnyTime, Turns};
 pub use witness::{Lineage, Marked, Witness};

@@ -7,7 +7,7 @@ use tidelog_core::{
     read_toml,
 };
 use tidelog_node::config::{KeyFile, MirrorKey, NodeFile, check_chunk_budget, proofs, read_secret};
-use tidelog_node::found::{cannot_write, replace_file};
+use tidelog_node::found::{cannot_write, edit_file};
 
 /// What a validator's `node.toml` names. Unlike a [`Config`](tidelog_node::Config), it opens before any charter lists that validator.
 pub struct NodeFiles {
@@ -77,12 +77,15 @@ impl NodeFiles {
 
 /// Appends to the cluster file at `path` those handovers of `newest` that it lacks, and returns their number.
 pub fn append_handovers(path: &Path, newest: &Cluster) -> Result<u64, FileError> {
-    let text = read_text(path).map_err(|error| cannot_write(path, error))?;
-    let known = Cluster::parse(path, &text)?.epoch();
-    if newest.epoch() > known {
+    let mut known = 0;
+    edit_file(path, || {
+        let text = read_text(path).map_err(|error| cannot_write(path, error))?;
+        known = Cluster::parse(path, &text)?.epoch();
+        if newest.epoch() <= known {
+            return Ok(None);
+        }
         let text = format!("{}\n{}", text.trim_end(), newest.handover_tables(known));
-        Cluster::parse(path, &text)?;
-        replace_file(path, text)?;
-    }
+        Cluster::parse(path, &text).map(|_| Some(text))
+    })?;
     Ok(newest.epoch().saturating_sub(known))
 }

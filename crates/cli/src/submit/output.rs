@@ -3,13 +3,15 @@
 use std::fmt;
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
-use std::path::PathBuf;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::{Value, json};
 use tidelog_core::{Cluster, Digest, Position, Receipt};
+use tidelog_store::durable::{PRIVATE, Turn, create_folders, replace_file};
 
 /// How often progress is shown.
 pub(super) const TICK: Duration = Duration::from_millis(100);
@@ -152,30 +154,52 @@ impl fmt::Display for Progress {
     }
 }
 
-/// Opened before anything is sent, so that a wrong path is found while it is still harmless, and
-/// emptied only when there is a receipt to put in place of an older one.
+/// Opened before anything is sent, so that a wrong path is found while it is still harmless. Older
+/// receipts stay in it until a new one is durable in their place.
 struct ReceiptFile {
+    path: PathBuf,
     file: BufWriter<File>,
-    is_fresh: bool,
+    has_older_receipts: bool,
+    /// A pipe or a terminal cannot be synced.
+    is_on_disk: bool,
 }
 
 impl ReceiptFile {
     fn create(path: PathBuf) -> Result<Self> {
-        let file = File::options().append(true).create(true).open(&path).map_err(|error| {
+        let create = || {
+            let file = Self::open(&path)?;
+            let found = file.get_ref().metadata()?;
+            let (is_on_disk, has_older_receipts) =
+                (found.is_file(), found.is_file() && found.len() > 0);
+            if has_older_receipts {
+                Turn::at(&path)?;
+            } else if is_on_disk {
+                path.canonicalize()?.parent().map(create_folders).transpose()?;
+            }
+            io::Result::Ok(Self { path: path.clone(), file, has_older_receipts, is_on_disk })
+        };
+        create().map_err(|error| {
             anyhow!("cannot write {}: {error}\nremedy: give --receipt another path", path.display())
-        })?;
-        Ok(Self { file: BufWriter::new(file), is_fresh: true })
+        })
+    }
+
+    /// A receipt discloses its payment, so a new file is private.
+    fn open(path: &Path) -> io::Result<BufWriter<File>> {
+        File::options().append(true).create(true).mode(PRIVATE).open(path).map(BufWriter::new)
     }
 
     fn append(&mut self, receipt: &Receipt) -> Result<()> {
-        if std::mem::take(&mut self.is_fresh) && self.file.get_ref().metadata()?.is_file() {
-            self.file.get_ref().set_len(0)?;
+        let line = serde_json::to_string(receipt)? + "\n";
+        if std::mem::take(&mut self.has_older_receipts) {
+            replace_file(&self.path, line.as_bytes())?;
+            self.file = Self::open(&self.path)?;
+            return Ok(());
         }
-        serde_json::to_writer(&mut self.file, receipt)?;
-        Ok(writeln!(self.file)?)
+        Ok(self.file.write_all(line.as_bytes())?)
     }
 
     fn flush(&mut self) -> Result<()> {
-        Ok(self.file.flush()?)
+        self.file.flush()?;
+        Ok(if self.is_on_disk { self.file.get_ref().sync_data() } else { Ok(()) }?)
     }
 }

@@ -94,3 +94,35 @@ fn faults_are_found_behind_re_exports_parents_and_macros() {
     ];
     assert_eq!(breaches_of_layering(&parsed), breaches);
 }
+
+/// Those that are listed write nothing that must outlast a crash, or have their own rules for that.
+#[test]
+fn small_files_have_one_writer() {
+    const WRITES: [&str; 4] =
+        ["fs::write", "fs::create_dir_all", "fs::remove_file", "File::create"];
+    const EXEMPT: [&str; 9] = [
+        "files/",
+        "lab/",
+        "sim/",
+        "cli/dev/children.rs",
+        "client/memos.rs",
+        "node/clock.rs",
+        "node/clock_watch.rs",
+        "store/disk/folder.rs",
+        "store/witness.rs",
+    ];
+    let crates = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
+    for folder in crates.read_dir().unwrap().map(Result::unwrap) {
+        let (name, src) = (folder.file_name().into_string().unwrap(), folder.path().join("src"));
+        for module in Crate::parse(&src).modules.values() {
+            let file = format!("{name}/{}", module.file);
+            let text = std::fs::read_to_string(src.join(&module.file)).unwrap();
+            let product = text.split("#[cfg(test)]").next().unwrap();
+            let calls = product.split(|it: char| !it.is_alphanumeric() && !"_:".contains(it));
+            let is_exempt = EXEMPT.iter().any(|it| file.starts_with(it)) || file.contains("tests");
+            for call in calls.map(|it| it.trim_start_matches("std::")) {
+                assert!(is_exempt || !WRITES.contains(&call), "{file} must use tidelog-files");
+            }
+        }
+    }
+}

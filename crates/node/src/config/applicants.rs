@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Charter, NodeId, codec};
-use tidelog_store::durable;
+use tidelog_store::durable::{PUBLIC, Turn};
 
 /// A node that an approved charter would add.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,7 @@ pub(crate) fn read(key_file: &Path) -> Vec<Applicant> {
 
 /// Notes the nodes that `next` adds to the `present` charter, if any, in the place of those of earlier epochs.
 pub fn note(key_file: &Path, present: &Charter, next: &Charter) -> io::Result<()> {
+    let turn = Turn::at_or_new(&beside(key_file), PUBLIC);
     let (epoch, noted) = (present.terms().epoch, read(key_file));
     let new =
         next.terms().nodes().filter(|it| present.terms().nodes().all(|old| old.0.id != it.0.id));
@@ -38,5 +39,5 @@ pub fn note(key_file: &Path, present: &Charter, next: &Charter) -> io::Result<()
         return Ok(());
     }
     applicants.splice(..0, noted.into_iter().filter(|it| it.epoch == epoch));
-    durable::write_file(&beside(key_file), &codec::encode(&applicants), 0o644)
+    turn?.write(&codec::encode(&applicants))
 }

@@ -1,6 +1,5 @@
 //! A validator's key file: its present secrets, and those that a coming charter may call for (rules H7 and H8).
 
-use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,6 +8,7 @@ use tidelog_core::{
     Charter, Cluster, Committee, FileError, Keyring, Member, NodeId, SecretKeys, ValidatorId,
     read_secret,
 };
+use tidelog_store::durable::Turn;
 
 use super::secret::replace_secret;
 
@@ -132,23 +132,20 @@ impl KeyFile {
         std::iter::once(&self.present).chain(&self.next)
     }
 
-    /// The validator and its operator's commands both write the file, so they take turns by a lock on its folder.
+    /// The validator and its operator's commands both write the file. A folder that is read-only
+    /// matters only if there is a change.
     fn edit<T>(path: &Path, change: impl FnOnce(&mut Self) -> T) -> Result<T, FileError> {
-        let lock = || {
-            let file = path.canonicalize()?;
-            let folder = File::open(file.parent().unwrap_or(&file))?;
-            folder.lock().map(|()| (file, folder))
-        };
         let failed = |error| {
-            let remedy = "let this user write to the file and its folder";
+            let remedy =
+                "let this user write to the file and its folder, and be in the file's group";
             FileError::new(path, format!("cannot change it: {error}"), remedy)
         };
-        let locked = lock();
+        let turn = Turn::at(path);
         let mut keys = Self::read(path)?;
         let before = toml::to_string(&keys);
         let result = change(&mut keys);
         if toml::to_string(&keys) != before {
-            locked.and_then(|(file, _lock)| replace_secret(&file, &keys)).map_err(failed)?;
+            turn.and_then(|turn| replace_secret(turn, &keys)).map_err(failed)?;
         }
         Ok(result)
     }

@@ -70,7 +70,8 @@ pub fn check(
 pub fn write(data: &Path, cluster: &Cluster) -> io::Result<()> {
     let (path, bytes) = (data.join(FILE), codec::encode(&cluster.handovers()));
     match std::fs::read(&path).is_ok_and(|found| found == bytes) {
-        true => Ok(()),
+        // Whoever wrote it may have been killed before its sync.
+        true => durable::sync(data),
         false => durable::write_file(&path, &bytes, 0o666),
     }
 }

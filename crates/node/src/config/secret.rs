@@ -7,7 +7,7 @@ use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
 use tidelog_core::FileError;
 use tidelog_core::codec::fixed;
-use tidelog_store::durable;
+use tidelog_store::durable::{self, Turn};
 
 /// A mirror's key file. Its one secret signs attestations, and proves to validators who is calling.
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,21 +36,16 @@ impl MirrorKey {
 
 /// Writes a new TOML file of secrets, whole, durably and with mode 0600. It never replaces one.
 pub fn write_secret<T: Serialize>(path: &Path, secrets: &T) -> Result<(), FileError> {
-    let write = || {
-        if path.try_exists()? {
-            return Err(io::ErrorKind::AlreadyExists.into());
-        }
-        durable::write_file(path, text_of(secrets)?.as_bytes(), 0o600)
-    };
+    let write = || durable::create_file(path, text_of(secrets)?.as_bytes(), durable::PRIVATE);
     write().map_err(|error| {
         let remedy = "use a writable folder that holds no keys yet";
         FileError::new(path, format!("cannot create it: {error}"), remedy)
     })
 }
 
-/// Puts `secrets` in the place of those at `path`, whole and durably.
-pub(crate) fn replace_secret<T: Serialize>(path: &Path, secrets: &T) -> io::Result<()> {
-    durable::replace_file(path, text_of(secrets)?.as_bytes())
+/// Puts `secrets` in the place of those of the file whose `turn` it is.
+pub(crate) fn replace_secret<T: Serialize>(turn: Turn, secrets: &T) -> io::Result<()> {
+    turn.write(text_of(secrets)?.as_bytes())
 }
 
 fn text_of<T: Serialize>(secrets: &T) -> io::Result<String> {

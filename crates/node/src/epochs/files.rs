@@ -1,9 +1,10 @@
 //! What a node writes beside its stores when the epoch changes: the copy of the proofs, and then its key file (rule H7).
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
+use tidelog_store::durable;
 use tokio::task::spawn_blocking;
 
 use super::known::{Known, Role};
@@ -79,5 +80,5 @@ fn write(epochs: &Epochs) -> Result<(), (&'static str, String)> {
 /// The dealers' seeds together give the coin's secret, and no step of a ceremony is taken once its epoch has begun.
 fn delete_coin_seed(config: &Config, epoch: u64) -> io::Result<()> {
     let seed = config.beside(&coin_seed_file(epoch));
-    if seed.try_exists()? { fs::remove_file(seed) } else { Ok(()) }
+    if seed.try_exists()? { durable::remove_file(&seed) } else { Ok(()) }
 }

@@ -117,6 +117,10 @@ struct Leased {
 }
 
 impl Leased {
+    /// What a note that is damaged beyond repair counts as: a lease of no present member, and so
+    /// long that no real one is longer before 5 (f + 1) have failed.
+    const UNKNOWN: Self = Self { to: Some(NodeId(u16::MAX)), doublings: 4 };
+
     fn blocks(self) -> u64 {
         (2 * Lease::LEAST_BLOCKS) << self.doublings.min(32)
     }
@@ -130,7 +134,7 @@ async fn save_all(
     inputs: &mpsc::Sender<Input>,
 ) {
     let path = epochs.config.data().join("leased");
-    let mut leased: Leased = notes::read(&path).await;
+    let mut leased = notes::read(&path).await.unwrap_or(Leased::UNKNOWN);
     let holder = epochs.known().validators().position(|it| Some(it.node.id) == leased.to);
     let mut turn = holder.unwrap_or(epochs.config.me.node.0.into());
     let (mut patience, mut failed_leases) = (PATIENCE, 0);

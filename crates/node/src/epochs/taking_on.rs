@@ -73,7 +73,7 @@ impl TakingOn {
         let path = self.config.data().join(format!("leaver-{}", leaver.0));
         let parse = move || Some((Digest::of(&bytes), Batch::parse(bytes)?));
         let (hash, piece) = spawn_blocking(parse).await.ok()??;
-        let mut taken: Taken = notes::read(&path).await;
+        let mut taken: Taken = notes::read(&path).await.unwrap_or_default();
         if let Some(slot) = taken.slots.get(&hash) {
             return Some(*slot);
         }

@@ -70,10 +70,16 @@ pub fn write_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), FileErro
     durable::write_file(path, content.as_ref(), 0o666).map_err(|error| cannot_write(path, error))
 }
 
-/// Replaces the file that `path` leads to, whole and durably. It keeps its owner and its permissions.
-pub fn replace_file(path: &Path, content: impl AsRef<[u8]>) -> Result<(), FileError> {
-    let replaced = path.canonicalize().and_then(|it| durable::replace_file(&it, content.as_ref()));
-    replaced.map_err(|error| cannot_write(path, error))
+/// Replaces the file that `path` leads to with what `change` reads and returns, unless that is
+/// `None`. No other writer comes between the two, and the file keeps its owner and its permissions.
+pub fn edit_file(
+    path: &Path,
+    change: impl FnOnce() -> Result<Option<String>, FileError>,
+) -> Result<(), FileError> {
+    // A folder that is read-only matters only if there is a change.
+    let turn = durable::Turn::at(path);
+    let Some(text) = change()? else { return Ok(()) };
+    turn.and_then(|it| it.write(text.as_bytes())).map_err(|error| cannot_write(path, error))
 }
 
 /// The error for a file or folder that cannot be written.

@@ -12,7 +12,7 @@ mod view_keys;
 pub use armor::Armored;
 pub use charter_file::CharterFile;
 pub use dealt::Dealt;
-pub use folder::{NODE_FILE, cannot_write, create_validator, replace_file, write_file};
+pub use folder::{NODE_FILE, cannot_write, create_validator, edit_file, write_file};
 pub use mirrors::create_mirror;
 pub(crate) use newcomers::{bind_mark, redeem_mark, remove_mark};
 pub use newcomers::{create_newcomer, create_newcomer_with};

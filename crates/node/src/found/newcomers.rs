@@ -38,7 +38,10 @@ pub fn create_newcomer_with(
 ) -> Result<(PathBuf, Member), FileError> {
     let key = folder.join(&file.key);
     if !key.try_exists().map_err(|error| cannot_write(&key, error))? {
-        write_file(&folder.join(&file.data).join(MARK), secrets.member().signing_key)?;
+        let data = folder.join(&file.data);
+        let made = durable::create_unsynced_folders(&data, durable::PRIVATE);
+        made.map_err(|error| cannot_write(&data, error))?;
+        write_file(&data.join(MARK), secrets.member().signing_key)?;
         write_secret(&key, secrets)?;
     }
     let keys = KeyFile::read(&key)?.present().member();
@@ -76,9 +79,8 @@ pub(crate) fn redeem_mark(
 /// Removes a mark that has been redeemed or is void, durably.
 pub(crate) fn remove_mark(data: &Path) -> Result<(), FileError> {
     let mark = data.join(MARK);
-    let removed = std::fs::remove_file(&mark).and_then(|()| durable::create_folders(data));
-    removed.map_err(|error| cannot_write(&mark, error))?;
+    durable::remove_file(&mark).map_err(|error| cannot_write(&mark, error))?;
     // Without the mark it means nothing.
-    _ = std::fs::remove_file(data.join(BINDING));
+    _ = durable::remove_file(&data.join(BINDING));
     Ok(())
 }

@@ -10,7 +10,7 @@ use tidelog_core::{
     Payers, PayersError, Verifier, ViewKey, read_text,
 };
 
-use super::folder::{cannot_write, replace_file};
+use super::folder::{cannot_write, edit_file};
 use super::view_keys::add_view_keys;
 use crate::config::write_secret;
 
@@ -120,6 +120,14 @@ pub fn add_payers(
     payers: &Payers,
     parties: &Parties,
 ) -> Result<(), FileError> {
+    edit_file(cluster_file, || with_payers(cluster_file, payers, parties))
+}
+
+fn with_payers(
+    cluster_file: &Path,
+    payers: &Payers,
+    parties: &Parties,
+) -> Result<Option<String>, FileError> {
     #[derive(Serialize)]
     struct Addition<'a> {
         payer: &'a Payers,
@@ -132,7 +140,7 @@ pub fn add_payers(
     // A cluster from before sealing gets its parties from a charter.
     let party = Vec::from_iter(parties.iter().filter(|_| rules.protocol.has_timestamps()));
     if rules.payers == *payers && rules.parties.iter().eq(party.iter().copied()) {
-        return Ok(());
+        return Ok(None);
     }
     if cluster.epoch() > 0 {
         let problem = "since the first handover, charters list the payers";
@@ -154,5 +162,5 @@ pub fn add_payers(
     let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;
     let addition = toml::to_string(&Addition { payer: payers, party })
         .map_err(|error| cannot_write(cluster_file, error))?;
-    replace_file(cluster_file, format!("{text}\n{addition}"))
+    Ok(Some(format!("{text}\n{addition}")))
 }

@@ -4,15 +4,16 @@ use std::{
     fs::{self, File, TryLockError},
     io,
     num::NonZeroUsize,
-    os::unix::fs::{FileExt, MetadataExt},
+    os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use lru::LruCache;
 use parking_lot::Mutex;
+use tidelog_files::{self as durable, PRIVATE, create_unsynced_folders, hide_from_others};
 
-use super::{Disk, FileId, durable, folder_of, if_present};
+use super::{Disk, FileId, folder_of, if_present};
 use crate::{Error, Result};
 
 /// Several times the number of files that the stores write at once. A file must stay open from a
@@ -25,7 +26,7 @@ const RESERVE: &str = "reserve";
 /// The unit in which the room that a file takes is given, on any file system.
 const BLOCK_BYTES: u64 = 512;
 
-/// The real [`Disk`].
+/// The real [`Disk`]. It holds payments, so other users can read nothing that it writes to.
 pub struct FolderDisk {
     root: PathBuf,
     written: Mutex<LruCache<String, Arc<File>>>,
@@ -42,7 +43,7 @@ impl FolderDisk {
         let root = std::path::absolute(&root).unwrap_or_else(|_| root.as_ref().to_owned());
         let failed =
             |action, cause| Error::Disk { action, path: root.display().to_string(), cause };
-        durable::create_dir_all(&root).map_err(|cause| failed("create", cause))?;
+        create_unsynced_folders(&root, PRIVATE).map_err(|cause| failed("create", cause))?;
         let lock = File::open(&root).map_err(|cause| failed("open", cause))?;
         match lock.try_lock() {
             Ok(()) => {}
@@ -92,7 +93,10 @@ impl FolderDisk {
         // Opening and closing can wait for the disk, so neither happens under the lock.
         self.check_in_place()?;
         self.create_folder(folder_of(path))?;
-        let file = Arc::new(File::options().write(true).create(true).truncate(false).open(full)?);
+        let file =
+            File::options().write(true).create(true).truncate(false).mode(PRIVATE).open(full)?;
+        hide_from_others(&file);
+        let file = Arc::new(file);
         let evicted = self.written.lock().push(path.to_owned(), file.clone());
         drop(evicted);
         Ok(file)
@@ -107,7 +111,8 @@ impl FolderDisk {
         }
         self.durable_folders.lock().pop(folder);
         self.create_folder(folder_of(folder))?;
-        durable::create_dir_all(&full)?;
+        create_unsynced_folders(&full, PRIVATE)?;
+        hide_from_others(&File::open(&full)?);
         self.sync_folder(folder_of(folder))?;
         self.durable_folders.lock().put(folder.to_owned(), ());
         Ok(())

@@ -9,7 +9,6 @@
 //! - [`io::ErrorKind::NotFound`] says that a file is not there. Any other error says nothing about
 //!   the file or its bytes, and the same call may succeed later.
 
-pub mod durable;
 mod failed_reads;
 mod file_id;
 mod files;
@@ -21,6 +20,8 @@ mod read_faults;
 mod scratch;
 
 use std::io;
+
+pub(crate) use tidelog_files::if_present;
 
 pub use file_id::FileId;
 pub(crate) use files::Files;
@@ -117,14 +118,6 @@ pub(crate) fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> io::Result<(
     disk.sync(&draft)?;
     disk.rename(&draft, path)?;
     disk.sync_folder(folder_of(path))
-}
-
-/// Turns "no such file" into `None`.
-pub(crate) fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some),
-    }
 }
 
 /// Reads all of a file, if there is one.

@@ -1,0 +1,5 @@
+//! Small files on the real file system.
+
+mod owners;
+mod syncs;
+mod turns;
