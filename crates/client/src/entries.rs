@@ -301,6 +301,12 @@ impl EntryReader {
         Ok(is_stale)
     }
 
+    /// The first slot that a late signer may yet refute, or has refuted, in any read of this client.
+    /// An application that stops should read again from there, since only a running client hears one.
+    pub fn first_unsettled(&self) -> Option<Slot> {
+        self.reader.first_unsettled()
+    }
+
     /// Starts a new read after the entries that were returned, also if this one has ended or failed. It
     /// keeps its memory, and so need not look back again. A look back that was cut short goes on.
     ///

@@ -185,6 +185,12 @@ impl Reader {
         drop(self.vetting.as_ref().map(|it| it.review()));
     }
 
+    /// It looks in the order in which claims move, so that it misses none.
+    pub(crate) fn first_unsettled(&self) -> Option<Slot> {
+        let own = self.vetting.as_ref().and_then(|it| it.first_unsettled());
+        own.into_iter().chain(self.validators.reviews.first_unsettled()).min()
+    }
+
     /// Closes the streams, and forgets any failure. The next page is asked for anew.
     pub(crate) fn interrupt(&mut self) {
         (self.race, self.vetting, self.failure, self.ended) = (None, None, None, false);

@@ -135,6 +135,13 @@ impl Reviews {
         });
     }
 
+    /// The start of the first block whose claim is kept or refuted.
+    pub fn first_unsettled(&self) -> Option<Slot> {
+        let open = self.open.borrow().claims.values().map(|it| it.claim.block().first_slot).min();
+        let refutations = &self.record.borrow().refutations;
+        refutations.iter().map(|it| it.slot).chain(open).min()
+    }
+
     /// Notes that an accepted `claim` is false.
     pub fn refute(&self, claim: &Claim) {
         let (slot, root) = (claim.block().first_slot, claim.root());

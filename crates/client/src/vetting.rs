@@ -191,7 +191,7 @@ impl Vetting {
             return;
         }
         (*self.held.lock(), *self.alert.lock()) = (None, None);
-        let oldest = self.accepted.lock().iter().map(|(claim, _)| claim.block().first_slot).min();
+        let oldest = self.first_unsettled();
         self.received.send_modify(|it| it.advance_to(next, oldest.unwrap_or(next)));
     }
 
@@ -323,6 +323,11 @@ impl Vetting {
             has(Stance::Dissents) || (has(Stance::Silent) && !is_old)
         });
         self.misled_at.get().map_or(Ok(()), |slot| Err(Error::Misled(*slot)))
+    }
+
+    /// The start of the first accepted block to which not every signer agrees so far.
+    pub fn first_unsettled(&self) -> Option<Slot> {
+        self.accepted.lock().iter().map(|(claim, _)| claim.block().first_slot).min()
     }
 
     /// Whether an accepted claim lacks the attestation of a signer that is neither down nor faulty.

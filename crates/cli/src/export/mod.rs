@@ -8,6 +8,7 @@
 mod address;
 mod copy;
 mod database;
+mod feed;
 mod flaws;
 mod frozen;
 mod hosts;
@@ -17,6 +18,7 @@ mod position;
 mod seal;
 pub mod setup;
 mod table;
+mod tail;
 mod tls;
 mod watch;
 
@@ -25,14 +27,13 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, bail};
 use serde_json::json;
-use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Options, Right, Select};
+use tidelog_client::{Client, Error, Options, Right, Select};
 use tidelog_core::{Envelope, Slot, Validity};
 use tidelog_daemon::log::STDERR;
-use tokio::sync::mpsc;
-use tokio::task::{JoinSet, LocalSet};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::task::LocalSet;
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_postgres::error::SqlState;
 
 use crate::access::{self, Access};
@@ -41,19 +42,16 @@ use crate::mirror_choice::MirrorChoice;
 use crate::state;
 use crate::view_key_choice::ViewKeyChoice;
 use database::{Database, is_passing, state_of};
+use feed::Feed;
 use names::Names;
-use position::Unsealed;
-use table::{Rows, Source, Table, Written};
+use position::{Refuted, Unsealed};
+use table::{Source, Table, Written};
 use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
 const GATHERING: Duration = Duration::from_millis(100);
-/// It stops gathering at this size. With the write under way, that bounds the memory.
-const WRITE_BYTES: usize = 16 << 20;
 /// With nothing to write, the position is still looked at this often: a failover may have moved it back.
 const IDLE_CHECK: Duration = Duration::from_secs(2);
-/// With nothing to read, the last slot is proven again this often.
-const FORK_CHECK: Duration = Duration::from_secs(10);
 const RECONNECT_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
@@ -120,7 +118,8 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let source = Source { cluster: cluster.committee.id(), topic, first: from.map(Slot) };
     let client = &mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?;
     let table = Table { names: &names, source: &source, reader: client };
-    let mut export = Export { client, table, unsigned, follow, rows: 0, has_opened: false };
+    let mut export =
+        Export { client, table, unsigned, follow, rows: 0, has_opened: false, refuted: None };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let (patience, mut given_up) = (&Patience::new(), Vec::new());
@@ -141,6 +140,12 @@ async fn connect_and_export(args: Args) -> Result<()> {
                 match export.over(&mut session.client, watch).await {
                     Ok(next) => break next,
                     Err(error) => {
+                        // A write may have been cut short, so the tables are told in a new session.
+                        if let Some(slot) = export.untold_refutation(&error) {
+                            STDERR.line(format_args!("{error}"));
+                            export.refuted = Some(slot);
+                            continue;
+                        }
                         given_up.extend((!follow).then_some(session.name));
                         let is_awaited = export.awaits_tables(&error);
                         if !is_awaited {
@@ -183,9 +188,21 @@ struct Export<'a> {
     rows: u64,
     /// Whether the tables have once been fit for a write.
     has_opened: bool,
+    /// The slot from which on its own read was refuted. All that is left is to tell the tables.
+    refuted: Option<Slot>,
 }
 
 impl Export<'_> {
+    /// The slot from which on its own read is refuted, if that is news. An exporter that waits
+    /// behind refuted rows can learn that too, and must not hold it against the rows that follow.
+    fn untold_refutation(&self, error: &anyhow::Error) -> Option<Slot> {
+        match error.downcast_ref() {
+            Some(&Error::Misled(slot)) => Some(slot),
+            _ if error.is::<Refuted>() && self.refuted.is_none() => self.client.last_refuted(),
+            _ => None,
+        }
+    }
+
     /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
     fn awaits_tables(&self, error: &anyhow::Error) -> bool {
         // The class of errors about missing objects and rights, also those that a trigger needs.
@@ -193,7 +210,9 @@ impl Export<'_> {
         let is_of_schema = state.is_some_and(|it| it.code().starts_with("42"));
         // A table can go between any two statements, also after it was seen to exist.
         let is_gone = state == Some(&SqlState::UNDEFINED_TABLE);
-        error.is::<Unsealed>() || is_gone || self.has_opened && is_of_schema
+        // An exporter that has itself convicted signers may have too few left, so that one ends.
+        let is_refuted = error.is::<Refuted>() && self.refuted.is_none();
+        error.is::<Unsealed>() || is_refuted || is_gone || self.has_opened && is_of_schema
     }
 
     /// Exports until the log ends or something fails, and returns the table's position.
@@ -202,9 +221,19 @@ impl Export<'_> {
         connection: &mut tokio_postgres::Client,
         watch: Watch<'_>,
     ) -> Result<Slot> {
+        if let Some(slot) = self.refuted {
+            watch.over(self.table.refute(connection, slot)).await?;
+            bail!(
+                "signers have lied together with a payer about slot {slot}, which the table has not \
+                 reached\nremedy: export with other --signers, and tell the members which mirrors \
+                 have lied"
+            );
+        }
         let (first, position) = watch.over(self.table.open(connection)).await?;
         let from = position.next;
         self.has_opened = true;
+        // The client has gone on hearing its signers while the database was away.
+        self.client.delivery(&self.select(from)).check()?;
         // A table that has begun before the start of signing goes on across it.
         self.unsigned |= self.table.source.topic.is_none() || first < from;
         if self.follow {
@@ -237,8 +266,11 @@ impl Export<'_> {
             }
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
             // which before the start of signing has to look back for earlier copies of payments.
-            let near = rows.next..rows.next.plus(Validity::LONGEST.into());
-            if !near.contains(&written.next) {
+            let is_near = rows.next <= written.next
+                && rows.seen.covers(written.resume)
+                && written.resume < rows.next.plus(Validity::LONGEST.into());
+            feed.rows.seen.forget_before(written.resume);
+            if !is_near {
                 STDERR
                     .line(format_args!("the table's position has moved to slot {}", written.next));
                 feed = self.feed(&written);
@@ -256,83 +288,12 @@ impl Export<'_> {
     }
 
     fn feed(&self, position: &Written) -> Feed {
-        let from = position.next;
+        Feed::new(self.client, self.select(position.resume), position.landmark)
+    }
+
+    fn select(&self, from: Slot) -> Select {
         let topic = self.table.source.topic.clone().map(Into::into);
         let Self { follow, unsigned, .. } = *self;
-        let select =
-            Select { from, topic, follow, current: !follow, unsigned, ..Select::default() };
-        let mut forks = self.client.fork_watch(position.landmark, follow);
-        let mut reader = self.client.entries(select).needing_view_keys();
-        let (sender, pages) = mpsc::channel(1);
-        let _reader = JoinSet::from_iter([async move {
-            while let Ok(room) = sender.reserve().await {
-                room.send(next_page(&mut reader, &mut forks).await);
-            }
-        }]);
-        Feed {
-            pages,
-            _reader,
-            rows: Rows::none(from, self.client),
-            client: self.client.clone(),
-            bytes: 0,
-            has_new_request: false,
-            ended: false,
-        }
-    }
-}
-
-/// A page and whether another request has brought it than the one before, or `None` at the end of the read.
-type NextPage = Result<Option<(Entries, bool)>, Error>;
-
-async fn next_page(reader: &mut EntryReader, forks: &mut ForkWatch) -> NextPage {
-    loop {
-        match timeout(FORK_CHECK, reader.next()).await {
-            Ok(Some(page)) => {
-                let page = page?;
-                return forks.admit(&page).await.map(|is_new_request| Some((page, is_new_request)));
-            }
-            Ok(None) => return Ok(None),
-            Err(_) => forks.check().await?,
-        }
-    }
-}
-
-/// A read, and what it has brought since the last write began.
-struct Feed {
-    pages: mpsc::Receiver<NextPage>,
-    /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
-    _reader: JoinSet<()>,
-    client: Client,
-    rows: Rows,
-    bytes: usize,
-    has_new_request: bool,
-    ended: bool,
-}
-
-impl Feed {
-    fn wants_more(&self) -> bool {
-        !self.ended && self.bytes < WRITE_BYTES
-    }
-
-    async fn gather(&mut self) -> Result<()> {
-        let page = self.pages.recv().await.context("the reader has stopped")?;
-        let Some((page, is_new_request)) = page.map_err(access::with_remedy)? else {
-            self.ended = true;
-            return Ok(());
-        };
-        self.bytes +=
-            page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
-        self.rows.entries.extend(page.entries);
-        self.rows.parties.pass_over(&self.client, &page.unreadable);
-        (self.rows.next, self.rows.landmark) = (page.next, page.landmark.or(self.rows.landmark));
-        self.has_new_request |= is_new_request;
-        Ok(())
-    }
-
-    /// What has been gathered, and whether that is the end.
-    fn take(&mut self) -> (Rows, bool) {
-        let empty = Rows::none(self.rows.next, &self.client);
-        self.bytes = 0;
-        (std::mem::replace(&mut self.rows, empty), self.ended)
+        Select { from, topic, follow, current: !follow, unsigned, ..Select::default() }
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::{Result, bail, ensure};
+use serde::{Deserialize, Serialize};
 use tidelog_client::Landmark;
 use tidelog_core::Slot;
 use tokio_postgres::types::{FromSql, ToSql, Type};
@@ -10,6 +11,7 @@ use tokio_postgres::{GenericClient, Row, Transaction};
 
 use super::names::Names;
 use super::parties::Parties;
+use super::tail::Tail;
 
 /// That of the tables' columns. `setup.rs` lists what each has added.
 pub const VERSION: i32 = 7;
@@ -25,13 +27,59 @@ impl fmt::Display for Unsealed {
     }
 }
 
+/// The tables have rows from this slot on that are not the log's, or lack some that are.
+#[derive(Debug)]
+pub struct Refuted(String);
+
+impl Refuted {
+    pub fn new(names: &Names, slot: Slot) -> Self {
+        let rows = &names.rows;
+        Self(format!(
+            "what the table {rows} holds from slot {slot} on is refuted: it rested on signers that \
+             have lied together with a payer\n\
+             remedy: take those rows out of your books, run `DELETE FROM {rows} WHERE slot >= \
+             {slot}`, and then {}. Export again with other --signers, and tell the members which \
+             mirrors have lied",
+            names.command(&format!("adopt --next-slot {slot}"))
+        ))
+    }
+}
+
+impl fmt::Display for Refuted {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        out.write_str(&self.0)
+    }
+}
+
+/// What is known of the end of the rows. The column `landmark` has it as one object in JSON.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    #[serde(flatten)]
+    pub landmark: Option<Landmark>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsettled: Option<Tail>,
+    /// Unlike a broken seal, this outlasts whatever else breaks the seal, and comes back in a dump.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refuted_from: Option<Slot>,
+}
+
+impl Evidence {
+    pub fn text(&self) -> Result<Option<String>> {
+        Ok((*self != Self::default()).then(|| serde_json::to_string(self)).transpose()?)
+    }
+
+    pub async fn store(&self, transaction: &Transaction<'_>, names: &Names) -> Result<()> {
+        update(transaction, names, "landmark", &[(&self.text()?, Type::TEXT)]).await
+    }
+}
+
 pub struct Position {
     pub cluster: String,
     pub topic: Option<String>,
     pub first: Slot,
     pub next: Slot,
     pub version: i32,
-    pub landmark: Option<Landmark>,
+    pub evidence: Evidence,
     pub seal: Option<String>,
     /// The owner's triggers at the last write. Versions before 5 have no such list.
     pub triggers: Option<Vec<String>>,
@@ -56,7 +104,7 @@ impl Position {
             "the table {rows} is a later release's\nremedy: use that release"
         );
         let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
-        let landmark: Option<&str> = read_if(version >= 4, row, "landmark")?;
+        let evidence: Option<&str> = read_if(version >= 4, row, "landmark")?;
         let parties = |column| {
             let names: Option<Vec<String>> = read_if(version >= 7, row, column)?;
             anyhow::Ok(names.into_iter().flatten().collect())
@@ -67,11 +115,16 @@ impl Position {
             first: slot("first_slot")?,
             next: slot("next_slot")?,
             version,
-            landmark: landmark.map(serde_json::from_str).transpose()?,
+            evidence: evidence.map(serde_json::from_str).transpose()?.unwrap_or_default(),
             seal: read_if(version >= 5, row, "seal")?,
             triggers: read_if(version >= 5, row, "triggers")?,
             parties: Parties { held: parties("parties")?, left_out: parties("parties_left_out")? },
         })
+    }
+
+    /// Where an exporter's read must begin: at the [tail](super::tail), or else at the next slot.
+    pub fn resume(&self) -> Slot {
+        self.evidence.unsettled.map_or(self.next, |it| it.from)
     }
 
     /// Why nothing may be written behind this position, with the remedy.

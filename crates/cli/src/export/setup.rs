@@ -17,7 +17,7 @@ use tokio_postgres::types::Type;
 use super::database::{self, Database, state_of};
 use super::flaws::{Flaw, require_firing_role};
 use super::names::Names;
-use super::position::{Position, VERSION, require_tables};
+use super::position::{Evidence, Position, Refuted, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
 use crate::access::DEFAULT_CLUSTER_FILE;
 
@@ -104,20 +104,22 @@ pub async fn run(command: Command) -> Result<()> {
 }
 
 impl Target {
-    /// Takes `step`, which returns the next slot, and seals the tables. Returns what to tell the user.
+    /// Takes `step`, which returns the next slot and its evidence, and seals the tables. Returns
+    /// what to tell the user.
     async fn seal_after(
         &self,
-        step: impl AsyncFnOnce(&Transaction<'_>) -> Result<Slot>,
+        step: impl AsyncFnOnce(&Transaction<'_>) -> Result<(Slot, Evidence)>,
     ) -> Result<String> {
         let mut session = self.database.connect().await?;
         let transaction = session.client.transaction().await?;
         transaction.batch_execute(PASS_GUARDS).await?;
-        let next = step(&transaction).await?;
+        let (next, evidence) = step(&transaction).await?;
         seal::guard(&transaction, &self.table).await?;
         // This comes after every `ALTER`, which an owner's deferred trigger would otherwise forbid.
         let position = &self.table.position;
         let update = format!("UPDATE {position} SET version = {VERSION}, next_slot = {next}");
         transaction.batch_execute(&update).await?;
+        evidence.store(&transaction, &self.table).await?;
         let catalogue = Catalogue::read(&transaction, &self.table).await?;
         require_firing_role(&transaction).await?;
         if let Some(flaw) = Flaw::find(&transaction, &catalogue, &self.table).await? {
@@ -134,7 +136,11 @@ impl Target {
 }
 
 impl Create {
-    async fn apply(&self, transaction: &Transaction<'_>, cluster: &Cluster) -> Result<Slot> {
+    async fn apply(
+        &self,
+        transaction: &Transaction<'_>,
+        cluster: &Cluster,
+    ) -> Result<(Slot, Evidence)> {
         let Names { rows, position, .. } = &self.target.table;
         let first_version = format!(
             "CREATE TABLE {rows} (
@@ -156,12 +162,12 @@ impl Create {
         let (cluster, first) = (cluster.committee.id().to_string(), i64::try_from(self.from)?);
         transaction.execute(&insert, &[&cluster, &self.topic, &first]).await?;
         add_columns(transaction, &self.target.table, 1).await?;
-        Ok(Slot(self.from))
+        Ok((Slot(self.from), Evidence::default()))
     }
 }
 
 impl Adopt {
-    async fn apply(&self, transaction: &Transaction<'_>) -> Result<Slot> {
+    async fn apply(&self, transaction: &Transaction<'_>) -> Result<(Slot, Evidence)> {
         let (names, next) = (&self.target.table, Slot(self.next_slot));
         let Names { rows, position, .. } = names;
         require_tables(transaction, names).await?;
@@ -183,6 +189,10 @@ impl Adopt {
              remedy: none is needed. To move the position, first run: UPDATE {position} SET seal = NULL",
             found.next
         );
+
+        if let Some(slot) = found.evidence.refuted_from.filter(|it| *it < next) {
+            bail!(Refuted::new(names, slot));
+        }
 
         // With no list to go by, the keys tell: a restore that has left them out has left out the
         // triggers.
@@ -221,7 +231,11 @@ impl Adopt {
         }
 
         add_columns(transaction, names, found.version).await?;
-        Ok(next)
+        // The tail's digest is of the rows up to the next slot, as those parties' keys open them.
+        let select = format!("SELECT parties IS NOT NULL FROM {position}");
+        let has_parties: bool = transaction.query_typed_one(&select, &[]).await?.try_get(0)?;
+        let unsettled = found.evidence.unsettled.filter(|_| has_parties && next == found.next);
+        Ok((next, Evidence { unsettled, refuted_from: None, ..found.evidence }))
     }
 }
 

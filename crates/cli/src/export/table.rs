@@ -16,8 +16,9 @@ use super::flaws::{Flaw, require_firing_role, require_rows};
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
 use super::names::Names;
 use super::parties::Parties;
-use super::position::{self, Position, VERSION, require_tables};
+use super::position::{self, Evidence, Position, Refuted, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
+use super::tail::Seen;
 
 /// What a table is a copy of.
 pub struct Source {
@@ -35,13 +36,17 @@ pub struct Rows {
     /// What was proven at the end of those slots.
     pub landmark: Option<Landmark>,
     pub parties: Parties,
+    /// What was read of these slots and of some earlier ones.
+    pub seen: Seen,
+    /// The slot from which on this exporter's earlier rows have turned out false.
+    pub refuted: Option<Slot>,
 }
 
 impl Rows {
     /// No rows, from an exporter that reads with `client`.
     pub fn none(at: Slot, client: &tidelog_client::Client) -> Self {
-        let parties = Parties::of(client);
-        Self { from: at, next: at, entries: Vec::new(), landmark: None, parties }
+        let (parties, seen, entries) = (Parties::of(client), Seen::none(at), Vec::new());
+        Self { from: at, next: at, entries, landmark: None, parties, seen, refuted: None }
     }
 }
 
@@ -49,6 +54,8 @@ impl Rows {
 pub struct Written {
     /// The table's position afterwards.
     pub next: Slot,
+    /// See [`Position::resume`].
+    pub resume: Slot,
     pub landmark: Option<Landmark>,
     pub rows: u64,
 }
@@ -78,6 +85,12 @@ impl Table<'_> {
     /// An empty write.
     pub async fn find_position(&self, client: &mut Client) -> Result<Written> {
         self.append(client, &Rows::none(Slot(0), self.reader), || ()).await
+    }
+
+    /// Stops the export if the table has got beyond the refuted `slot`, and then fails with [`Refuted`].
+    pub async fn refute(&self, client: &mut Client, slot: Slot) -> Result<Written> {
+        let rows = Rows { refuted: Some(slot), ..Rows::none(Slot(0), self.reader) };
+        self.append(client, &rows, || ()).await
     }
 
     /// Adds those of `rows` that the table lacks, unless that would leave a gap. It calls `on_progress` as the connection takes them.
@@ -119,15 +132,25 @@ impl Table<'_> {
     ) -> Result<Option<Written>> {
         self.check_source(&position)?;
         ensure!(position.version == VERSION, position.unsealed(self.names));
-        let next = position.next;
+        let (next, resume, evidence) = (position.next, position.resume(), position.evidence);
+        if let Some(slot) = rows.refuted.filter(|it| *it < next) {
+            // The whole tail has rested on the same liars, and nobody will hear more about it.
+            return self.stop(transaction, evidence, slot.min(resume).max(position.first)).await;
+        }
+        if let Some(slot) = evidence.refuted_from {
+            bail!(Refuted::new(self.names, slot));
+        }
         let new = &rows.entries[rows.entries.partition_point(|it| it.position.slot < next)..];
         let catalogue = self.lock(&transaction, !new.is_empty()).await?;
         let seal = position.seal.as_deref();
-        let (flaw, is_sealed, ()) = tokio::try_join!(
+        // These share a round trip. The first failure makes the later ones fail too, so it is told.
+        let (flaw, is_sealed, role) = tokio::join!(
+            biased;
             Flaw::find(&transaction, &catalogue, self.names),
             catalogue.upholds(&transaction, seal),
             require_firing_role(&transaction)
-        )?;
+        );
+        let (flaw, is_sealed, ()) = (flaw?, is_sealed?, role?);
         match flaw {
             Some(Flaw { breaks_seal: true, refusal }) => {
                 seal::clear(&transaction, self.names).await?;
@@ -149,17 +172,23 @@ impl Table<'_> {
             transaction.commit().await?;
             return Ok(None);
         }
-        let Position { landmark, parties, .. } = position;
-        let parties = parties.joined(&rows.parties, self.names)?;
-        if !(rows.from..rows.next).contains(&next) {
-            return Ok(Some(Written { next, landmark, rows: 0 }));
+        let parties = position.parties.joined(&rows.parties, self.names)?;
+        let has_read_tail = rows.seen.covers(resume) && next <= rows.next;
+        if has_read_tail
+            && evidence.unsettled.is_some_and(|it| it.digest != rows.seen.digest(resume..next))
+        {
+            return self.stop(transaction, evidence, resume).await;
+        }
+        if !(has_read_tail && (rows.from..rows.next).contains(&next)) {
+            return Ok(Some(Written { next, resume, landmark: evidence.landmark, rows: 0 }));
         }
         let sent = new.len() as u64;
         if sent > 0 && copy(&transaction, &self.names.rows, new, on_progress).await? != sent {
             require_rows(&transaction, &catalogue, self.names, (next, sent)).await?;
         }
-        let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(landmark));
-        let text = landmark.as_ref().map(serde_json::to_string).transpose()?;
+        let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(evidence.landmark));
+        let unsettled = rows.seen.tail(resume..rows.next);
+        let text = Evidence { landmark, unsettled, refuted_from: None }.text()?;
         let [held, left_out] = [parties.held, parties.left_out].map(Vec::from_iter);
         let values = [
             (&end as _, Type::INT8),
@@ -168,12 +197,29 @@ impl Table<'_> {
             (&left_out as _, Type::TEXT_ARRAY),
         ];
         let columns = "next_slot, landmark, parties, parties_left_out";
-        tokio::try_join!(
+        let (update, role) = tokio::join!(
+            biased;
             position::update(&transaction, self.names, columns, &values),
             require_firing_role(&transaction)
-        )?;
+        );
+        update.and(role)?;
         transaction.commit().await?;
-        Ok(Some(Written { next: rows.next, landmark, rows: sent }))
+        let resume = unsettled.map_or(rows.next, |it| it.from);
+        Ok(Some(Written { next: rows.next, resume, landmark, rows: sent }))
+    }
+
+    /// Commits that the rows are refuted from `slot` on, and fails.
+    async fn stop<T>(
+        &self,
+        transaction: Transaction<'_>,
+        found: Evidence,
+        slot: Slot,
+    ) -> Result<T> {
+        let slot = found.refuted_from.map_or(slot, |it| it.min(slot));
+        Evidence { refuted_from: Some(slot), ..found }.store(&transaction, self.names).await?;
+        seal::clear(&transaction, self.names).await?;
+        transaction.commit().await?;
+        bail!(Refuted::new(self.names, slot))
     }
 
     /// Reads the catalogue. A write that `has_rows` first locks both tables and all partitions

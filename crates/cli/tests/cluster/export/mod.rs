@@ -10,6 +10,7 @@ mod migrations;
 mod partitions;
 mod payers;
 mod postgres;
+mod refutations;
 mod restores;
 mod settings;
 

@@ -4,7 +4,7 @@ mod charters;
 mod offline;
 mod old_logs;
 mod outages;
-mod payees;
+pub mod payees;
 mod refusals;
 mod serving;
 mod shards;

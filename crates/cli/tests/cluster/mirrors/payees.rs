@@ -3,8 +3,9 @@
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use tidelog_api::tidelog_client::TidelogClient;
@@ -35,6 +36,8 @@ struct Lie {
 struct Mirror {
     node: usize,
     key: AttestingKey,
+    /// While this is set, mirror-6 sends no page.
+    holds: Arc<AtomicBool>,
     lie: Arc<Mutex<Option<Lie>>>,
 }
 
@@ -46,6 +49,9 @@ impl Tamper for Mirror {
     fn read(&self, _: &mut ReadRequest) {}
 
     fn page(&self, _: &ReadRequest, page: &mut Page) {
+        while self.node == 6 && self.holds.load(SeqCst) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
         let lie = self.lie.lock().unwrap().clone().filter(|it| it.liars.contains(&self.node));
         let Some(Lie { slot, shown, claim, .. }) = lie else { return };
         let slots =
@@ -61,32 +67,43 @@ impl Tamper for Mirror {
 }
 
 /// Four validators that only vote, and three mirrors that run in this process and lie when they are told to.
-struct Plot {
-    cluster: Cluster,
+pub struct Plot {
+    pub cluster: Cluster,
     file: tidelog_core::Cluster,
     lie: Arc<Mutex<Option<Lie>>>,
+    holds: Arc<AtomicBool>,
     _mirrors: [oneshot::Sender<()>; 3],
 }
 
 impl Plot {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let (mut cluster, lie) = (Cluster::created_with_mirrors(4, 3), Arc::<Mutex<_>>::default());
         let file = tidelog_core::Cluster::load(&cluster.path(".tidelog/cluster.toml")).unwrap();
         (0..4).for_each(|node| cluster.start(node));
+        let holds = Arc::<AtomicBool>::default();
         let _mirrors = [4, 5, 6].map(|node| {
             let key: MirrorKey =
                 read_secret(&cluster.path(&format!(".tidelog/mirror-{node}/node.key"))).unwrap();
             let key = AttestingKey::new(key.signing_key(), &*file.committee);
-            let mirror = Arc::new(Mirror { node, key, lie: lie.clone() });
+            let mirror = Arc::new(Mirror { node, key, lie: lie.clone(), holds: holds.clone() });
             run_hooked(&cluster, node, Hooks { port: Some(mirror), ..Hooks::default() })
         });
         (0..7).for_each(|node| cluster.until_ready(node));
-        Self { cluster, file, lie, _mirrors }
+        Self { cluster, file, lie, holds, _mirrors }
+    }
+
+    /// Has mirror-6 keep its pages and attestations back, or send them at last.
+    pub fn hold_honest_mirror(&self, holds: bool) {
+        self.holds.store(holds, SeqCst);
+    }
+
+    pub fn stop_lying(&self) {
+        *self.lie.lock().unwrap() = None;
     }
 
     /// Has `liars` say that the batch at `slot` holds `transactions`. With none, they might as well call it invalid.
-    fn lie(&self, liars: &[usize], slot: Slot, transactions: &[Bytes]) {
-        *self.lie.lock().unwrap() = None;
+    pub fn lie(&self, liars: &[usize], slot: Slot, transactions: &[Bytes]) {
+        self.stop_lying();
         let (topic, mut page) = (TOPIC.as_bytes(), self.true_page(slot));
         let index = TopicIndex::signed(&Batch::of(transactions).unwrap());
         let sent = &mut page.parts[0].slots[0];

@@ -1,0 +1,108 @@
+//! Reading the log while a write is under way.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Landmark, Select};
+use tidelog_core::{Digest, Slot};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::table::Rows;
+use super::tail;
+use crate::access;
+
+/// A write stops gathering at this size. With the write under way, that bounds the memory.
+const WRITE_BYTES: usize = 16 << 20;
+/// With nothing to read, the last slot is proven again this often.
+const FORK_CHECK: Duration = Duration::from_secs(10);
+
+/// A read, and what it has brought since the last write began.
+pub struct Feed {
+    /// `None` is the end of the read.
+    pages: mpsc::Receiver<Result<Option<NextPage>, Error>>,
+    /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
+    _reader: JoinSet<()>,
+    client: Client,
+    pub rows: Rows,
+    bytes: usize,
+    pub has_new_request: bool,
+    ended: bool,
+}
+
+struct NextPage {
+    page: Entries,
+    /// Whether another request has brought it than the one before.
+    is_new_request: bool,
+    /// Only a read by topic has these, since no other rests on signers.
+    digests: Vec<(Slot, Digest)>,
+    unsettled: Option<Slot>,
+}
+
+impl Feed {
+    /// Starts a read that must continue the log of `landmark`.
+    pub fn new(client: &Client, select: Select, landmark: Option<Landmark>) -> Self {
+        let (rows, is_by_topic) = (Rows::none(select.from, client), select.topic.is_some());
+        let mut forks = client.fork_watch(landmark, select.follow);
+        let mut reader = client.entries(select).needing_view_keys();
+        let (sender, pages) = mpsc::channel(1);
+        let _reader = JoinSet::from_iter([async move {
+            while let Ok(room) = sender.reserve().await {
+                room.send(next_page(&mut reader, &mut forks, is_by_topic).await);
+            }
+        }]);
+        let client = client.clone();
+        Self { pages, _reader, rows, client, bytes: 0, has_new_request: false, ended: false }
+    }
+
+    pub fn wants_more(&self) -> bool {
+        !self.ended && self.bytes < WRITE_BYTES
+    }
+
+    /// Takes the next page. An [`Error::Misled`] comes as it is, and any other with its remedy.
+    pub async fn gather(&mut self) -> Result<()> {
+        let next = self.pages.recv().await.context("the reader has stopped")?;
+        let next = next.map_err(|error| match error {
+            Error::Misled(_) => error.into(),
+            _ => access::with_remedy(error),
+        })?;
+        let Some(NextPage { page, is_new_request, digests, unsettled }) = next else {
+            self.ended = true;
+            return Ok(());
+        };
+        self.bytes +=
+            page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
+        self.rows.seen.add(&page, digests, unsettled);
+        self.rows.entries.extend(page.entries);
+        self.rows.parties.pass_over(&self.client, &page.unreadable);
+        (self.rows.next, self.rows.landmark) = (page.next, page.landmark.or(self.rows.landmark));
+        self.has_new_request |= is_new_request;
+        Ok(())
+    }
+
+    /// What has been gathered, and whether that is the end.
+    pub fn take(&mut self) -> (Rows, bool) {
+        let seen = self.rows.seen.clone();
+        let empty = Rows { seen, ..Rows::none(self.rows.next, &self.client) };
+        self.bytes = 0;
+        (std::mem::replace(&mut self.rows, empty), self.ended)
+    }
+}
+
+async fn next_page(
+    reader: &mut EntryReader,
+    forks: &mut ForkWatch,
+    is_by_topic: bool,
+) -> Result<Option<NextPage>, Error> {
+    let page = loop {
+        match timeout(FORK_CHECK, reader.next()).await {
+            Ok(Some(page)) => break page?,
+            Ok(None) => return Ok(None),
+            Err(_) => forks.check().await?,
+        }
+    };
+    let is_new_request = forks.admit(&page).await?;
+    let digests = if is_by_topic { tail::digests(&page.entries) } else { Vec::new() };
+    Ok(Some(NextPage { page, is_new_request, digests, unsettled: reader.first_unsettled() }))
+}

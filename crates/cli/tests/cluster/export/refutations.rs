@@ -1,0 +1,91 @@
+//! A payer and two of three mirrors mislead an exporter, and the honest mirror is heard late.
+
+use super::payers::rows;
+use super::postgres::Postgres;
+use super::{Exporter, adopt, adopt_as_they_are, create, export, refusal};
+use crate::harness::until;
+use crate::mirrors::payees::Plot;
+use crate::signing::{Writer, payment};
+
+const BRAVO: &[&str] = &["--topic", "bravo"];
+const MISLED: &[&str] = &["--topic", "bravo", "--mirror", "mirror-4"];
+
+/// A log with a true payment, and a later one of which the liars show `shown`. Returns its slot.
+fn plot(shown: &[(&str, &str)]) -> (Plot, Postgres, u64) {
+    let plot = Plot::new();
+    let postgres = Postgres::running(plot.cluster.spare_port());
+    create(&plot.cluster, &postgres, BRAVO);
+    let mut payer = Writer::new(&plot.cluster, 0);
+    payer.extend(&[payment("early", "bravo", "5")]);
+    let shown = Vec::from_iter(shown.iter().map(|(topic, sum)| payment("invoice", topic, sum)));
+    let slot = payer.cheat(&[payment("invoice", "bravo", "1")], &shown);
+    plot.lie(&[4, 5], slot, &shown);
+    plot.hold_honest_mirror(true);
+    (plot, postgres, slot.0)
+}
+
+/// No exporter goes on until the rows are discarded, and then the table becomes the log's.
+fn assert_stopped_until_discarded(plot: &Plot, postgres: &Postgres, false_slot: u64) {
+    let cluster = &plot.cluster;
+    let said = refusal(cluster, postgres, BRAVO);
+    let (_, rest) = said.split_once("holds from slot ").expect(&said);
+    let slot: u64 = rest.split(' ').next().unwrap().parse().unwrap();
+    assert!(slot <= false_slot, "{said}");
+    std::fs::write(cluster.path("export.log"), "").unwrap();
+    let mut standby = Exporter::start(cluster, postgres, BRAVO);
+    until("the standby waits", || standby.logged().contains("is refuted"));
+
+    postgres.dump();
+    postgres.restore("--clean");
+    let next = postgres.next_slot("tidelog").unwrap();
+    assert!(adopt(cluster, postgres, next, &[]).unwrap_err().contains("is refuted"));
+    if rows(postgres, "tidelog").len() == 2 {
+        assert!(adopt(cluster, postgres, slot, &[]).unwrap_err().contains("has rows of slot"));
+    }
+    postgres.query(&format!("DELETE FROM tidelog WHERE slot >= {slot}"));
+    assert!(refusal(cluster, postgres, BRAVO).contains("is refuted"));
+    adopt(cluster, postgres, slot, &[]).unwrap();
+    standby.until_beyond(postgres, "tidelog", false_slot);
+    export(cluster, postgres, BRAVO);
+    assert_eq!(rows(postgres, "tidelog"), ["payer-0|early||5", "payer-0|invoice||1"]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_refuted_follower_stops_every_later_export_until_its_rows_are_discarded() {
+    let (plot, postgres, slot) = plot(&[("bravo", "1000")]);
+    let mut exporter = Exporter::start(&plot.cluster, &postgres, MISLED);
+    exporter.until_beyond(&postgres, "tidelog", slot);
+    assert_eq!(rows(&postgres, "tidelog")[1], "payer-0|invoice||1000");
+    plot.hold_honest_mirror(false);
+    until("it ends", || exporter.process.0.try_wait().unwrap().is_some());
+    assert!(exporter.logged().contains("is refuted"), "{}", exporter.logged());
+    plot.stop_lying();
+    assert_stopped_until_discarded(&plot, &postgres, slot);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn the_next_exporter_finds_a_false_row_of_one_that_was_killed_before_it_heard_the_truth() {
+    let (plot, postgres, slot) = plot(&[("bravo", "1000")]);
+    Exporter::start(&plot.cluster, &postgres, MISLED).until_beyond(&postgres, "tidelog", slot);
+    postgres.query("UPDATE tidelog_position SET seal = NULL");
+    adopt_as_they_are(&plot.cluster, &postgres);
+    plot.stop_lying();
+    plot.hold_honest_mirror(false);
+    assert_stopped_until_discarded(&plot, &postgres, slot);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn the_next_run_finds_a_payment_that_was_hidden_from_runs_that_have_ended() {
+    let (plot, postgres, slot) = plot(&[("carol", "1")]);
+    for _ in 0..2 {
+        export(&plot.cluster, &postgres, MISLED);
+        assert_eq!(rows(&postgres, "tidelog"), ["payer-0|early||5"]);
+        Writer::new(&plot.cluster, 1).extend(&[payment("other", "carol", "2")]);
+    }
+    plot.stop_lying();
+    plot.hold_honest_mirror(false);
+    assert_stopped_until_discarded(&plot, &postgres, slot);
+}
