@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
 use rustix::process::{Resource, getrlimit, setrlimit};
 use tidelog_client::{KeyHolder, MemberKeys, Options, Right};
 use tidelog_core::{PayerKey, Protocol, Verifier};
@@ -219,8 +220,9 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let gateway = Gateway::open(client, config(key.zip(args.dir.clone()).map(paying))).await?;
     announce(&gateway);
+    let wind_down = gateway.wind_down();
     tokio::select! {
-        () = stop => Ok(()),
+        () = stop.then(|()| wind_down) => Ok(()),
         forked = gateway.serve(reloads) => Err(forked.into()),
     }
 }

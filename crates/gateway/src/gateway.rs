@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tidelog_chain::Retention;
 use tidelog_client::Client;
 use tidelog_core::{Charter, Counting, Digest, PayerSigner, Signers, Verifier};
@@ -96,9 +97,7 @@ impl Gateway {
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
         });
-        let audit_log =
-            audit_log.map(|path| AuditLog::open(path, metrics.audit_log_failing.clone()));
-        let audit_log = audit_log.transpose()?;
+        let audit_log = audit_log.map(|path| AuditLog::open(path, &metrics)).transpose()?;
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
         let shared = Shared::new(
@@ -125,6 +124,13 @@ impl Gateway {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.listener.address()
+    }
+
+    /// What a stop should wait for while the gateway still serves: it takes no further payment, and
+    /// its audit log gets the outcome of each that it has received. That takes a few seconds at most.
+    pub fn wind_down(&self) -> impl Future<Output = ()> + use<> {
+        let log = self.shared.audit_log.clone();
+        async move { _ = OptionFuture::from(log.as_ref().map(AuditLog::close)).await }
     }
 
     /// Serves until it is dropped, or the log has forked. To end it at any moment, in any way, is safe. At each of

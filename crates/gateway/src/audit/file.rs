@@ -1,136 +1,81 @@
-//! Appends to the audit log. The lines of all requests that wait share one write and one sync.
+//! The file of the audit log, across rotations, torn lines and failing disks.
+//!
+//! A successful sync covers every line that was written before it, also if that went to a file which
+//! has been rotated away, or if a sync has failed in between.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
 
-use prometheus_client::metrics::gauge::Gauge;
-use serde_json::json;
-use tidelog_core::FileError;
-use tokio::sync::{mpsc, oneshot};
-use tokio::task::spawn_blocking;
-use tokio::time::timeout;
+use tidelog_store::durable;
 
-use crate::Refusal;
+/// Lines are synced without being asked for once so many bytes wait for that.
+const MOST_UNSYNCED_BYTES: usize = 1 << 20;
 
-/// How long a request waits for its lines to be written.
-const PATIENCE: Duration = Duration::from_secs(5);
-/// How often a log that has failed is tried while no request comes. An unready gateway may get none.
-const RETRY_EVERY: Duration = Duration::from_secs(1);
-/// The requests, or groups of a stream, whose lines can be queued.
-const QUEUED: usize = 512;
-
-struct Append {
-    lines: Vec<u8>,
-    must_sync: bool,
-    written: oneshot::Sender<()>,
-}
-
-/// The way to a task that writes the file. It ends when all clones are gone.
-#[derive(Clone)]
-pub struct AuditLog {
-    appends: mpsc::Sender<Append>,
-    is_failing: Gauge,
-}
-
-impl AuditLog {
-    /// Makes the file if it is missing. `is_failing` is 1 while it cannot be written.
-    pub fn open(path: PathBuf, is_failing: Gauge) -> Result<Self, FileError> {
-        let file = open(&path).map_err(|error| {
-            let remedy = "name a regular file with --audit-log, in a folder where the gateway's user may write";
-            FileError::new(&path, format!("cannot open it as the audit log: {error}"), remedy)
-        })?;
-        let (appends, queue) = mpsc::channel(QUEUED);
-        tokio::spawn(Writer { path, file: Some(file) }.run(queue, is_failing.clone()));
-        Ok(Self { appends, is_failing })
-    }
-
-    /// Returns once the kernel has `lines`, or the disk if they `must_sync`.
-    pub async fn append(&self, lines: Vec<u8>, must_sync: bool) -> Result<(), Refusal> {
-        let (written, is_written) = oneshot::channel();
-        let append = async {
-            self.appends.send(Append { lines, must_sync, written }).await.ok()?;
-            is_written.await.ok()
-        };
-        let outcome = timeout(PATIENCE, append).await;
-        if outcome.is_err() {
-            report(&self.is_failing, &format!("it has hung for {PATIENCE:?}"));
-        }
-        outcome.ok().flatten().ok_or(Refusal::Unrecorded)
-    }
-
-    pub fn readiness(&self) -> Result<(), Refusal> {
-        (self.is_failing.get() == 0).then_some(()).ok_or(Refusal::Unrecorded)
-    }
-}
-
-/// The present time, as a line has it.
-pub fn now() -> String {
-    humantime::format_rfc3339_millis(SystemTime::now()).to_string()
-}
-
-fn report(is_failing: &Gauge, problem: &str) {
-    if is_failing.set(1) == 0 {
-        tracing::error!(
-            "cannot write the audit log, so no payment is taken or answered: {problem}. See to the disk \
-             and the folder of --audit-log; the gateway then goes on by itself"
-        );
-    }
-}
-
-struct Writer {
+pub struct LogFile {
     path: PathBuf,
-    /// `None` after a failure.
+    /// `None` after a failed sync.
     file: Option<File>,
+    /// What has been written since the last sync. After a failed one the kernel may have dropped
+    /// that, and would not say so again.
+    unsynced: Vec<u8>,
 }
 
-impl Writer {
-    async fn run(mut self, mut queue: mpsc::Receiver<Append>, is_failing: Gauge) {
-        loop {
-            let mut batch = Vec::new();
-            if timeout(RETRY_EVERY, queue.recv_many(&mut batch, QUEUED)).await == Ok(0) {
-                return;
-            }
-            if is_failing.get() == 1 {
-                let line = json!({"time": now(), "action": "audit", "outcome": "resumed"});
-                let (lines, written) = (format!("{line}\n").into(), oneshot::channel().0);
-                batch.insert(0, Append { lines, must_sync: true, written });
-            } else if batch.is_empty() {
-                continue;
-            }
-            let work = spawn_blocking(move || (self.write(&batch), batch, self));
-            let Ok((outcome, batch, this)) = work.await else { return };
-            self = this;
-            if let Err(error) = outcome {
-                report(&is_failing, &error.to_string());
-                continue;
-            }
-            if is_failing.set(0) == 1 {
-                tracing::info!("the audit log works again");
-            }
-            batch.into_iter().for_each(|it| _ = it.written.send(()));
-        }
+impl LogFile {
+    /// Makes the file if it is missing.
+    pub fn open(path: PathBuf) -> io::Result<Self> {
+        Ok(Self { file: Some(open(&path)?), path, unsynced: Vec::new() })
     }
 
-    /// Writes all of `batch`, or leaves nothing of it. A file that was rotated away is left alone.
-    fn write(&mut self, batch: &[Append]) -> io::Result<()> {
+    /// Appends all of `lines`, or leaves nothing of them.
+    pub fn append(&mut self, lines: &[&[u8]], must_sync: bool) -> io::Result<()> {
+        let mut file = self.named_file()?;
+        let start = file.metadata()?.len();
+        let bytes = self.unsynced.len() + lines.iter().map(|it| it.len()).sum::<usize>();
+        let syncs = must_sync || bytes > MOST_UNSYNCED_BYTES;
+        let written = lines.iter().try_for_each(|it| file.write_all(it));
+        let synced = if syncs && written.is_ok() { file.sync_data() } else { Ok(()) };
+        let is_whole = (written.is_ok() && synced.is_ok()) || cut(&file, start).is_ok();
+        self.file = (is_whole && synced.is_ok()).then_some(file);
+        written.and(synced)?;
+        if syncs {
+            self.unsynced.clear();
+        } else {
+            lines.iter().for_each(|it| self.unsynced.extend(*it));
+        }
+        Ok(())
+    }
+
+    /// Whether its disk has room for so many more `bytes`.
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        let volume = self.file.as_ref().and_then(|it| rustix::fs::fstatvfs(it).ok());
+        // Some file systems state no size.
+        volume.is_none_or(|it| it.f_blocks == 0 || it.f_bavail * it.f_frsize >= bytes as u64)
+    }
+
+    /// Takes the file that has its name now. All that is unsynced is in that file.
+    fn named_file(&mut self) -> io::Result<File> {
         let identity = |it: fs::Metadata| (it.dev(), it.ino());
         let named = fs::metadata(&self.path).map(identity).ok();
-        let is_named = |file: &File| named.is_some() && file.metadata().map(identity).ok() == named;
-        let mut file = self.file.take().filter(is_named).map_or_else(|| open(&self.path), Ok)?;
+        if let Some(file) = self.file.take() {
+            if named.is_some() && file.metadata().map(identity).ok() == named {
+                return Ok(file);
+            }
+            if !self.unsynced.is_empty() {
+                file.sync_data().map(|()| self.unsynced.clear())?;
+            }
+        }
+        let mut file = open(&self.path)?;
         let start = file.metadata()?.len();
-        let mut outcome = batch.iter().try_for_each(|it| file.write_all(&it.lines));
-        if outcome.is_ok() && batch.iter().any(|it| it.must_sync) {
-            outcome = file.sync_data();
-        }
-        match outcome {
-            Ok(()) => self.file = Some(file),
-            Err(_) => _ = file.metadata().and_then(|it| file.set_len(it.len().min(start))),
-        }
-        outcome
+        file.write_all(&self.unsynced).inspect_err(|_| _ = cut(&file, start))?;
+        Ok(file)
     }
+}
+
+/// If this fails, the torn line is ended when the file is next opened.
+fn cut(file: &File, length: u64) -> io::Result<()> {
+    file.set_len(file.metadata()?.len().min(length))
 }
 
 fn open(path: &Path) -> io::Result<File> {
@@ -144,6 +89,30 @@ fn open(path: &Path) -> io::Result<File> {
     if last != *b"\n" {
         file.write_all(b"\n")?;
     }
-    let folder = path.canonicalize()?.with_file_name("");
-    File::open(folder)?.sync_all().map(|()| file)
+    // The folders may be as new as the file, and the name may be a link into others.
+    for name in [std::path::absolute(path)?, path.canonicalize()?] {
+        durable::create_folders(&name.with_file_name(""))?;
+    }
+    Ok(file)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_whose_sync_has_failed_are_written_again_with_the_next() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit");
+        let mut log = LogFile::open(path.clone()).unwrap();
+        log.append(&[b"received 1\n"], true).unwrap();
+        log.append(&[b"saved 1\n"], false).unwrap();
+        // The file is rotated away, and a pipe stands for its disk, since no pipe can be synced.
+        fs::rename(&path, folder.path().join("audit.1")).unwrap();
+        log.file = Some(std::os::fd::OwnedFd::from(io::pipe().unwrap().1).into());
+        log.append(&[b"received 2\n"], true).unwrap_err();
+        log.append(&[b"received 3\n"], true).unwrap();
+        log.append(&[b"received 4\n"], true).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), "saved 1\nreceived 3\nreceived 4\n");
+    }
 }

@@ -1,200 +1,245 @@
-//! What the lines of one request say.
+//! Which lines each request gets, from `received` until its outcome.
 
-use std::io::{self, Write};
+use std::borrow::Cow;
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
-use axum::http::StatusCode;
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use serde::Serialize;
-use serde_json::ser::{Formatter, Serializer};
-use tidelog_client::MAX_KEY_BYTES;
-use tidelog_core::{Digest, Position};
-use tidelog_listener::Caller;
+use parking_lot::Mutex;
+use prometheus_client::metrics::counter::Counter;
+use tidelog_core::FileError;
+use tidelog_listener::{Budget, Caller, Charge};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
-use super::file::{AuditLog, now};
+use super::allowance::Allowance;
+use super::file::LogFile;
+use super::line::{Fate, Subject, lines};
+use super::queue::{Kind, PATIENCE, Queue, Unwritten};
 use crate::Refusal;
-use crate::payments::{Outcome, Reason, Reply, Status};
+use crate::metrics::Metrics;
 
-/// About the length of a payment's line.
-const LINE_BYTES: usize = 256;
+/// One application's requests that can go on after it has hung up. Beyond those it gets 429.
+const ORPHANS: usize = 4096;
+/// How long a stop waits for the outcomes of open attempts.
+const STOP_WAIT: Duration = Duration::from_secs(3);
 
-/// What an application has asked for.
-#[derive(Clone, Default, Serialize)]
-pub struct Subject {
-    action: &'static str,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    path: Option<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    key: Option<String>,
-    /// The SHA-256 of a payment's data.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    hash: Option<Digest>,
-    /// The failed logins before this one that have no line.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    omitted: Option<u64>,
+/// Clones share the file.
+#[derive(Clone)]
+pub struct AuditLog(Arc<Log>);
+
+struct Log {
+    queue: Queue,
+    /// By the application's name. All strangers share one.
+    shares: Mutex<HashMap<Option<Arc<str>>, Arc<Share>>>,
+    open: watch::Sender<Open>,
+    refused: Counter,
 }
 
-impl Subject {
-    pub fn payment(key: &str, data: &[u8]) -> Self {
-        let (key, hash) = (Some(shortened(key)), Some(Digest::of(data)));
-        Self { action: "pay", key, hash, ..Self::default() }
-    }
-
-    /// A payment whose key cannot be read, or all that a stream has left unanswered.
-    pub fn keyless_payment() -> Self {
-        Self { action: "pay", ..Self::default() }
-    }
-
-    pub fn cancellation(key: &str) -> Self {
-        Self { action: "cancel", key: Some(shortened(key)), ..Self::default() }
-    }
-
-    /// A request that was refused before it had named a key.
-    pub fn request(path: &str) -> Self {
-        Self { action: "request", path: Some(shortened(path)), ..Self::default() }
-    }
-
-    pub fn login(path: &str, omitted: u64) -> Self {
-        Self { action: "login", omitted: (omitted > 0).then_some(omitted), ..Self::request(path) }
-    }
+/// What one application may tie up.
+struct Share {
+    refusals: Mutex<Allowance>,
+    orphans: Arc<Budget>,
 }
 
-/// Every valid key stays whole.
-fn shortened(text: &str) -> String {
-    text[..text.floor_char_boundary(MAX_KEY_BYTES)].into()
+/// The attempts that may have a line `received`, and have no outcome yet.
+#[derive(Default)]
+struct Open {
+    /// By their addresses.
+    attempts: HashMap<usize, Weak<Subjects>>,
+    is_stopping: bool,
 }
 
-/// What the gateway has made of it.
-#[derive(Clone, Copy, Default, Serialize)]
-pub struct Fate {
-    outcome: &'static str,
-    #[serde(flatten)]
-    position: Option<Position>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    reason: Option<Reason>,
-    /// That of a refusal in HTTP, also if the request came by gRPC.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub status: Option<u16>,
-}
-
-impl Fate {
-    pub fn refused(status: StatusCode) -> Self {
-        // An earlier attempt, or this one, may be paid all the same.
-        let is_open =
-            [StatusCode::SERVICE_UNAVAILABLE, StatusCode::GATEWAY_TIMEOUT].contains(&status);
-        let outcome = if is_open { "unanswered" } else { "refused" };
-        Self { outcome, status: Some(status.as_u16()), ..Self::default() }
+impl AuditLog {
+    /// Makes the file if it is missing.
+    pub fn open(path: PathBuf, metrics: &Metrics) -> Result<Self, FileError> {
+        let file = LogFile::open(path.clone()).map_err(|error| {
+            let remedy = "name a regular file with --audit-log, in a folder where the gateway's user may write";
+            FileError::new(&path, format!("cannot open it as the audit log: {error}"), remedy)
+        })?;
+        let (queue, (shares, open)) =
+            (Queue::start(file, metrics.audit_log_failing.clone()), Default::default());
+        Ok(Self(Arc::new(Log { queue, shares, open, refused: metrics.refused.clone() })))
     }
 
-    pub fn of_status(status: &Status) -> Self {
-        match status {
-            Status::Pending => Self { outcome: "pending", ..Self::default() },
-            Status::Saved(receipt) => Self::saved(receipt.position()),
-            Status::Cancelled(reason, _) => Self::cancelled(*reason),
-        }
+    pub fn readiness(&self) -> Result<(), Refusal> {
+        (!self.0.queue.is_failing()).then_some(()).ok_or(Refusal::Unrecorded)
     }
 
-    pub fn of_reply(reply: &Reply) -> Self {
-        match reply {
-            Ok(Outcome::Recorded(record)) => {
-                Reason::of(record.verdict).map_or(Self::saved(record.position), Self::cancelled)
-            }
-            Ok(Outcome::SavedEarlier(position)) => Self::saved(*position),
-            Ok(Outcome::CancelledEarlier) => Self::cancelled(Reason::Cancellation),
-            Err(refusal) => Self::refused(refusal.status()),
-        }
+    /// Lets no further attempt begin, gives each open one its last line, and syncs the file.
+    pub async fn close(&self) {
+        let Log { queue, open, .. } = &*self.0;
+        open.send_modify(|it| it.is_stopping = true);
+        _ = timeout(STOP_WAIT, open.subscribe().wait_for(|it| it.attempts.is_empty()))
+            .await
+            .is_ok();
+        let left = Vec::from_iter(open.borrow().attempts.values().cloned());
+        left.iter().filter_map(Weak::upgrade).for_each(|it| it.abandon());
+        _ = queue.append(queue.force(Vec::new()), Kind::Received, Instant::now() + PATIENCE).await;
     }
-
-    fn saved(position: Position) -> Self {
-        Self { outcome: "saved", position: Some(position), ..Self::default() }
-    }
-
-    fn cancelled(reason: Reason) -> Self {
-        Self { outcome: "cancelled", reason: Some(reason), ..Self::default() }
-    }
-}
-
-#[derive(Serialize)]
-struct Line<'a> {
-    time: &'a str,
-    application: Option<&'a str>,
-    address: &'a str,
-    #[serde(flatten)]
-    subject: &'a Subject,
-    #[serde(flatten)]
-    fate: Fate,
 }
 
 /// Records the requests of one caller, if the gateway has an audit log.
 #[derive(Clone)]
 pub struct Trail {
-    pub log: Option<AuditLog>,
+    log: Option<(AuditLog, Arc<Share>)>,
     pub caller: Caller,
 }
 
 impl Trail {
+    pub fn new(log: Option<AuditLog>, caller: Caller) -> Self {
+        let new = || {
+            Arc::new(Share {
+                refusals: Mutex::new(Allowance::new()),
+                orphans: Budget::new(ORPHANS),
+            })
+        };
+        let log = log.map(|log| {
+            let share = log.0.shares.lock().entry(caller.name.clone()).or_insert_with(new).clone();
+            (log, share)
+        });
+        Self { log, caller }
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.log.is_some()
+    }
+
     /// What `make` gives, unless nothing is recorded.
     pub fn subject(&self, make: impl FnOnce() -> Subject) -> Option<Subject> {
-        self.log.is_some().then(make)
+        self.is_recorded().then(make)
     }
 
-    /// Must succeed before any of `subjects` is given to the driver.
-    pub fn receive<'a>(
-        &self,
-        subjects: impl IntoIterator<Item = &'a Subject>,
-    ) -> BoxFuture<'_, Result<(), Refusal>> {
-        let received = Fate { outcome: "received", ..Fate::default() };
-        self.append(self.lines(subjects.into_iter().map(|it| (it, received))), true).boxed()
+    /// An attempt at `subjects`, which has no line yet.
+    pub fn attempt(&self, subjects: impl IntoIterator<Item = Subject>) -> Attempt {
+        let begin = || {
+            Arc::new(Subjects {
+                trail: self.clone(),
+                all: Vec::from_iter(subjects),
+                valid: Mutex::default(),
+            })
+        };
+        Attempt(self.is_recorded().then(begin))
     }
 
-    /// Must succeed before the application is told of these fates.
-    pub fn conclude<'a>(
-        &self,
-        fates: impl IntoIterator<Item = (&'a Subject, Fate)>,
-    ) -> BoxFuture<'_, Result<(), Refusal>> {
-        self.append(self.lines(fates.into_iter()), false).boxed()
-    }
-
-    async fn append(&self, lines: Vec<u8>, must_sync: bool) -> Result<(), Refusal> {
-        let Some(log) = self.log.as_ref().filter(|_| !lines.is_empty()) else { return Ok(()) };
-        log.append(lines, must_sync).await
-    }
-
-    fn lines<'a>(&self, fates: impl Iterator<Item = (&'a Subject, Fate)>) -> Vec<u8> {
-        if self.log.is_none() {
-            return Vec::new();
-        }
-        let (time, address) = (&now(), &self.caller.address.to_string());
-        let mut text = Vec::with_capacity(fates.size_hint().1.unwrap_or(0) * LINE_BYTES);
-        for (subject, fate) in fates {
-            let line =
-                Line { time, application: self.caller.name.as_deref(), address, subject, fate };
-            line.serialize(&mut Serializer::with_formatter(&mut text, Harmless))
-                .expect("it is JSON");
-            text.push(b'\n');
-        }
-        text
+    /// Counts a request that goes on after its application has hung up.
+    pub fn orphan(&self) -> Option<Charge> {
+        self.log.as_ref().map(|(_, share)| share.orphans.overdraw(1))
     }
 }
 
-/// Also escapes what JSON allows as it is, though it ends a line, commands a terminal, or turns the
-/// direction of what follows.
-struct Harmless;
+/// One request's payments or cancellation. If the last clone is dropped between [`Self::receive`] and
+/// [`Self::conclude`], they are recorded as unanswered.
+#[derive(Clone)]
+pub struct Attempt(Option<Arc<Subjects>>);
 
-impl Formatter for Harmless {
-    fn write_string_fragment<W: Write + ?Sized>(
-        &mut self,
-        out: &mut W,
-        text: &str,
-    ) -> io::Result<()> {
-        if text.is_ascii() && !text.contains('\x7f') {
-            return out.write_all(text.as_bytes());
+struct Subjects {
+    trail: Trail,
+    all: Vec<Subject>,
+    /// Which of them may have a line `received`. It is empty before that, and after their outcomes.
+    valid: Mutex<Vec<bool>>,
+}
+
+impl Attempt {
+    /// Must succeed before any of its keys is given to the driver. Only those that `are_valid` will be.
+    pub async fn receive(&self, are_valid: impl IntoIterator<Item = bool>) -> Result<(), Refusal> {
+        let Some(subjects) = &self.0 else { return Ok(()) };
+        let valid = Vec::from_iter(are_valid);
+        let count = valid.iter().filter(|it| **it).count() as u64;
+        if count == 0 {
+            return Ok(());
         }
-        text.chars().try_for_each(|it| match it {
-            '\x7f'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => {
-                write!(out, "\\u{:04x}", u32::from(it))
+        subjects.receive(valid).await.inspect_err(|_| _ = subjects.log().0.refused.inc_by(count))
+    }
+
+    /// Must succeed before the application is told of these `fates`, one for each subject.
+    pub async fn conclude(&self, fates: impl IntoIterator<Item = Fate>) -> Result<(), Refusal> {
+        let Some(subjects) = &self.0 else { return Ok(()) };
+        let (queue, deadline) = (&subjects.log().0.queue, Instant::now() + PATIENCE);
+        let valid = std::mem::take(&mut *subjects.valid.lock());
+        let text = subjects.outcomes(&valid, fates);
+        if text.is_empty() {
+            return Ok(());
+        }
+        let written = if valid.is_empty() {
+            let lines = queue.admit(text, deadline).await.ok_or(Refusal::Unrecorded)?;
+            queue.append(lines, Kind::Refusal, deadline)
+        } else {
+            queue.append(queue.force(text), Kind::Outcome, deadline)
+        };
+        subjects.forget();
+        written.await.map_err(|_| Refusal::Unrecorded)
+    }
+}
+
+impl Subjects {
+    fn log(&self) -> (&Log, &Share) {
+        let (log, share) = self.trail.log.as_ref().expect("only a recorded attempt has subjects");
+        (&log.0, share)
+    }
+
+    async fn receive(self: &Arc<Self>, valid: Vec<bool>) -> Result<(), Refusal> {
+        let ((Log { queue, open, .. }, share), deadline) = (self.log(), Instant::now() + PATIENCE);
+        drop(share.orphans.try_charge(0).ok_or(Refusal::Busy)?);
+        let received = self.all.iter().zip(&valid).filter(|it| *it.1);
+        let text = lines(&self.trail.caller, received.map(|(it, _)| (it, Fate::received())));
+        let lines = queue.admit(text, deadline).await.ok_or(Refusal::Unrecorded)?;
+        let mut written = None;
+        // Under that lock, so that a stop finds every attempt whose lines are queued.
+        open.send_if_modified(|open| {
+            if !open.is_stopping {
+                *self.valid.lock() = valid;
+                open.attempts.insert(self.address(), Arc::downgrade(self));
+                written = Some(queue.append(lines, Kind::Received, deadline));
             }
-            _ => write!(out, "{it}"),
-        })
+            false
+        });
+        let written = written.ok_or(Refusal::Interrupted("the gateway is stopping".into()))?.await;
+        if written == Err(Unwritten::Failed) {
+            self.valid.lock().clear();
+            self.forget();
+        }
+        written.map_err(|_| Refusal::Unrecorded)
+    }
+
+    /// The lines of `fates`. A subject that is not `valid` has only been refused, and gets one only
+    /// within its caller's allowance.
+    fn outcomes(&self, valid: &[bool], fates: impl IntoIterator<Item = Fate>) -> Vec<u8> {
+        let told = self.all.iter().zip(fates).enumerate().filter_map(|(place, (subject, fate))| {
+            if valid.get(place) == Some(&true) || fate.status.is_none() {
+                return Some((Cow::Borrowed(subject), fate));
+            }
+            let omitted = Some(self.log().1.refusals.lock().count()?).filter(|it| *it > 0);
+            Some((Cow::Owned(subject.after(omitted)), fate))
+        });
+        lines(&self.trail.caller, told)
+    }
+
+    fn abandon(&self) {
+        let valid = std::mem::take(&mut *self.valid.lock());
+        if !valid.is_empty() {
+            let open = self.all.iter().zip(valid).filter(|it| it.1);
+            let text = lines(&self.trail.caller, open.map(|(it, _)| (it, Fate::abandoned())));
+            let queue = &self.log().0.queue;
+            drop(queue.append(queue.force(text), Kind::Outcome, Instant::now()));
+            self.forget();
+        }
+    }
+
+    fn forget(&self) {
+        let forget =
+            |it: &mut Open| it.attempts.remove(&self.address()).is_some() && it.is_stopping;
+        self.log().0.open.send_if_modified(forget);
+    }
+
+    fn address(&self) -> usize {
+        std::ptr::from_ref(self).addr()
+    }
+}
+
+impl Drop for Subjects {
+    fn drop(&mut self) {
+        self.abandon();
     }
 }

@@ -19,6 +19,7 @@ use super::failed::Failed;
 use super::grpc_reads::{self, PAGE_BYTES, time};
 use super::health::Health;
 use super::intake::{self, without_position};
+use super::key_state::state_of;
 use super::listener::{Permit, require};
 use super::room::{check_room, check_room_for_receipt, wait_for_room};
 use super::shared::Shared;
@@ -105,7 +106,7 @@ async fn get_transaction(
     require(&permit, Right::Pay)?;
     let api::TransactionRequest { key } = only_message(permit.messages(body)).await?;
     let payments = &shared.payments_of(&permit)?;
-    transaction(payments, &permit, &payments.status(&key).await?)
+    transaction(payments, &permit, &state_of(payments, &key, None).await?)
 }
 
 async fn cancel_transaction(
@@ -118,15 +119,14 @@ async fn cancel_transaction(
     check_cluster(&shared, &call)?;
     let api::TransactionRequest { key } = only_message(permit.messages(call.into_body())).await?;
     let payments = &shared.payments_of(&permit)?;
-    let subject = trail.subject(|| Subject::cancellation(&key));
+    let attempt = trail.attempt([Subject::cancellation(&key)]);
     let cancel = async {
-        trail.receive(&subject).await?;
-        let status = payments.cancel(&key).await?;
-        let fate = subject.as_ref().map(|_| Extension(Fate::of_status(&status)));
+        let status = state_of(payments, &key, Some(&attempt)).await?;
+        let fate = Extension(Fate::of_status(&status));
         Ok::<_, Failed>((fate, transaction(payments, &permit, &status)?))
     };
     let answer = cancel.await;
-    Ok((subject.map(Extension), answer).into_response())
+    Ok((Extension(attempt), answer).into_response())
 }
 
 fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<Response, Failed> {

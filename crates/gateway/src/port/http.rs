@@ -1,7 +1,6 @@
 //! The HTTP/JSON routes. docs/gateway.md describes them for people, and `openapi.json` for programs.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
@@ -18,6 +17,7 @@ use tidelog_listener::{Charge, problem_with};
 use tokio::time::timeout;
 
 use super::http_reads;
+use super::key_state::{ANSWER_WAIT, state_of};
 use super::listener::{Permit, require};
 use super::parameters::Parameters;
 use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
@@ -29,8 +29,6 @@ use crate::payments::{Payments, Reason, Status, Wait};
 use crate::proofs::{PROOF_BYTES, Verdict};
 use crate::rights::Right;
 
-/// How long a payment's request waits for its outcome.
-const TIMEOUT: Duration = Duration::from_secs(15);
 const JSON_LINES: &str = "application/x-ndjson";
 /// The header in which an answer names its key, with all but the unreserved characters of RFC 3986 percent-encoded.
 const KEY_HEADER: &str = "tidelog-key";
@@ -113,18 +111,18 @@ async fn submit(
     let (data, room) = receive_if_allowed(&permit, Right::Pay, body, MAX_TRANSACTION_BYTES).await?;
     let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
-    let subject = trail.subject(|| Subject::payment(&key, &data));
+    let attempt = trail.attempt(trail.subject(|| Subject::payment(&key, &data)));
     let draft = Parameters::new(query, &["to", "topic"]).and_then(|query| {
         payments.draft(&key, (&query.all("to"), &query.all("topic")), &data, not_after(&headers)?)
     });
     drop((data, headers));
     let draft = match draft {
         Ok(draft) => draft,
-        Err(refusal) => return Ok((subject.map(Extension), refusal).into_response()),
+        Err(refusal) => return Ok((Extension(attempt), refusal).into_response()),
     };
 
     let pay = async {
-        trail.receive(&subject).await?;
+        attempt.receive([true]).await?;
         let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
         drop(room);
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
@@ -139,10 +137,10 @@ async fn submit(
                 problem_with(StatusCode::GONE, reason.detail(), members)
             }
         };
-        Ok((subject.as_ref().map(|_| Fate::of_status(&status)).map(Extension), answer))
+        Ok((Extension(Fate::of_status(&status)), answer))
     };
-    let answer = timeout(TIMEOUT, pay).await.unwrap_or(Err(Refusal::Timeout));
-    Ok((subject.map(Extension), about(&key, answer)).into_response())
+    let answer = timeout(ANSWER_WAIT, pay).await.unwrap_or(Err(Refusal::Timeout));
+    Ok((Extension(attempt), about(&key, answer)).into_response())
 }
 
 async fn receive_if_allowed(
@@ -221,19 +219,15 @@ async fn transaction(
     method: &Method,
     key: &str,
 ) -> Response {
-    let cancels = method == Method::DELETE;
-    let subject = trail.subject(|| Subject::cancellation(key)).filter(|_| cancels);
+    let attempt = (method == Method::DELETE).then(|| trail.attempt([Subject::cancellation(key)]));
     let answer = async {
         let payments = shared.payments_of(permit)?;
-        trail.receive(&subject).await?;
-        let status = if cancels { payments.cancel(key).await } else { payments.status(key).await }?;
-        let fate = subject.as_ref().map(|_| Extension(Fate::of_status(&status)));
+        let status = state_of(payments, key, attempt.as_ref()).await?;
+        let fate = attempt.as_ref().map(|_| Extension(Fate::of_status(&status)));
         Ok((fate, Json(Transaction::new(payments, permit, &status)?)).into_response())
     };
-    let too_slow =
-        |_| Err(Refusal::Interrupted("the disk or the log has not answered in time".into()));
-    let answer = timeout(TIMEOUT, answer).await.unwrap_or_else(too_slow);
-    (subject.map(Extension), about(key, answer)).into_response()
+    let answer = about(key, answer.await);
+    (attempt.map(Extension), answer).into_response()
 }
 
 /// Many HTTP libraries resolve the keys `.` and `..` in a path. A 404 would call those keys unknown.

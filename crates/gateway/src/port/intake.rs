@@ -13,11 +13,11 @@ use tidelog_chain::ContentHash;
 use tidelog_core::{Position, Timestamp};
 use tidelog_listener::{Budget, Charge, Messages};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Refusal;
 use crate::api::{self, State};
-use crate::audit::{Fate, Subject, Trail};
+use crate::audit::{Attempt, Fate, Subject, Trail};
 use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, Wait};
 use crate::request::{self, Draft, REQUEST_BYTES, REQUEST_PAYMENTS};
@@ -43,6 +43,8 @@ const DETAIL_BYTES: usize = 2 << 20;
 /// How long a group may wait to be accepted. Its keys are not pending yet, so nothing keeps the history from
 /// forgetting that another gateway has paid them meanwhile (rule T6).
 const LONGEST_HOLD: Duration = Duration::from_secs(60);
+/// How long a group that the audit log has received goes on after its application has hung up.
+const AFTER_HANG_UP: Duration = Duration::from_secs(5);
 
 /// What a payment asks for, or why it has no draft.
 type Checked = Result<ContentHash, Box<Refusal>>;
@@ -69,7 +71,7 @@ impl Drafted {
 /// Requests whose valid payments are accepted.
 struct Group {
     requests: Vec<Vec<Checked>>,
-    subjects: Vec<Subject>,
+    attempt: Attempt,
     accepted: Vec<Accepted>,
     room: OwnedSemaphorePermit,
 }
@@ -85,14 +87,23 @@ pub fn respond_to(
     // Each group in it holds room for its payments.
     let (groups, mut waiting) = mpsc::unbounded_channel();
     let (taker, takers_trail) = (payments.clone(), trail.clone());
+    let place = Arc::new(place);
+    let takers_place = place.clone();
     let task = tokio::spawn(async move {
+        let _held = takers_place;
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
-        let bytes = if takers_trail.log.is_some() { AUDITED_BYTES } else { GATHERED_BYTES };
+        let bytes = if takers_trail.is_recorded() { AUDITED_BYTES } else { GATHERED_BYTES };
         let received = async { Ok(receive(body, bytes, sender).await) };
         let taken = take(&taker, &takers_trail, sequence.as_ref(), requests, &groups);
+        let hang_up = async {
+            groups.closed().await;
+            if takers_trail.is_recorded() {
+                sleep(AFTER_HANG_UP).await;
+            }
+        };
         let both = tokio::select! {
-            () = groups.closed() => return None,
+            () = hang_up => return None,
             both = futures::future::try_join(received, taken) => both,
         };
         match both.and_then(|(received, ())| Ok(received?)).err()? {
@@ -104,9 +115,7 @@ pub fn respond_to(
         let _held = &place;
         waiting.poll_recv(context)
     });
-    let answers_trail = trail.clone();
-    let responses =
-        groups.and_then(move |group| answer(payments.clone(), answers_trail.clone(), group));
+    let responses = groups.and_then(move |group| answer(payments.clone(), group));
     let break_at_once = stream::once(task).filter_map(async |why| why.ok()?.map(Err));
     stream::select(responses.try_flatten(), break_at_once)
         .or_else(move |why| record_end(trail.clone(), why))
@@ -114,7 +123,7 @@ pub fn respond_to(
 
 /// Records `why` a stream ends. Its application is told in any case.
 async fn record_end<T>(trail: Trail, why: Refusal) -> Result<T, Refusal> {
-    _ = trail.conclude([(&Subject::keyless_payment(), Fate::refused(why.status()))]).await;
+    _ = trail.attempt([Subject::keyless_payment()]).conclude([Fate::refused(why.status())]).await;
     Err(why)
 }
 
@@ -156,7 +165,7 @@ async fn take(
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
     let mut drafter =
         Drafter { payments, trail, is_in_order: sequence.is_some(), has_refused: false };
-    while let Some(first) = waiting.recv().await {
+    while let Some(first) = waiting.recv().await.filter(|_| !groups.is_closed()) {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let (began, mut bytes, mut bad_request) = (Instant::now(), 0, None);
         while let Some((request, charge)) = next {
@@ -175,10 +184,8 @@ async fn take(
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
         if !requests.is_empty() {
-            let subjects: Vec<_> =
-                requests.iter_mut().flat_map(|it| it.subjects.drain(..)).collect();
-            let checked = subjects.iter().zip(requests.iter().flat_map(|it| &it.payments));
-            trail.receive(checked.filter(|(_, it)| it.is_ok()).map(|(subject, _)| subject)).await?;
+            let attempt = trail.attempt(requests.iter_mut().flat_map(|it| it.subjects.drain(..)));
+            attempt.receive(requests.iter().flat_map(|it| &it.payments).map(Result::is_ok)).await?;
             let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
             let accept = async {
                 let room = room.clone().acquire_many_owned(count as u32).await;
@@ -194,7 +201,7 @@ async fn take(
                 timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
             drop(drafts);
             let requests = requests.into_iter().map(|request| request.payments).collect();
-            let _ = groups.send(Ok(Group { requests, subjects, accepted, room }));
+            let _ = groups.send(Ok(Group { requests, attempt, accepted, room }));
         }
         bad_request.map_or(Ok(()), Err)?;
         drop(charges);
@@ -257,14 +264,13 @@ impl Drafter<'_> {
 /// The responses of a group, each of which is made only when it can be sent.
 async fn answer(
     payments: Payments,
-    trail: Trail,
-    Group { requests, subjects, accepted, room }: Group,
+    Group { requests, attempt, accepted, room }: Group,
 ) -> Result<impl Stream<Item = Result<api::SubmitResponse, Refusal>>, Refusal> {
     let mut replies = Vec::with_capacity(accepted.len());
     for part in accepted {
         replies.push(payments.outcomes(part).await?);
     }
-    trail.conclude(subjects.iter().zip(fates(&requests, &replies))).await?;
+    attempt.conclude(fates(&requests, &replies)).await?;
     let mut replies = replies.into_iter().flatten();
     Ok(stream::iter(requests).map(move |request| {
         let _held = &room;

@@ -8,6 +8,7 @@ mod health;
 mod http;
 mod http_reads;
 mod intake;
+mod key_state;
 mod listener;
 mod parameters;
 mod recorder;

@@ -1,63 +1,32 @@
 //! Sees every request and its answer, and records what the audit log must have of them.
 //!
-//! A handler that pays or cancels puts the [`Subject`] and its [`Fate`] among its answer's extensions.
+//! A handler that pays or cancels puts its [`Attempt`] and the [`Fate`] among its answer's extensions.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tidelog_listener::{Caller, grpc};
-use tokio::time::Instant;
+use tokio::sync::oneshot;
 
 use crate::Refusal;
-use crate::audit::{AuditLog, Fate, Subject, Trail};
+use crate::audit::{Attempt, AuditLog, Fate, Subject, Trail};
 
 /// The paths that need no credential.
 pub const PROBES: [&str; 3] = ["/livez", "/readyz", "/grpc.health.v1.Health/Check"];
-/// The failed logins that get a line in one [`WINDOW`]. Strangers could otherwise fill the disk, and
-/// so stop all payments.
-const LOGIN_LINES: u64 = 600;
-const WINDOW: Duration = Duration::from_secs(60);
 
 pub struct Recorder {
     log: Option<AuditLog>,
     failed_logins: Counter,
-    logins: Mutex<Logins>,
 }
 
 impl Recorder {
     pub fn new(log: Option<AuditLog>, failed_logins: Counter) -> Arc<Self> {
-        Arc::new(Self { log, failed_logins, logins: Mutex::new(Logins::new()) })
-    }
-}
-
-struct Logins {
-    window_start: Instant,
-    lines: u64,
-    omitted: u64,
-}
-
-impl Logins {
-    fn new() -> Self {
-        Self { window_start: Instant::now(), lines: 0, omitted: 0 }
-    }
-
-    /// If one more gets a line, how many have had none since the last that did.
-    fn count(&mut self) -> Option<u64> {
-        if self.window_start.elapsed() >= WINDOW {
-            (self.window_start, self.lines) = (Instant::now(), 0);
-        }
-        if self.lines == LOGIN_LINES {
-            self.omitted += 1;
-            return None;
-        }
-        self.lines += 1;
-        Some(std::mem::take(&mut self.omitted))
+        Arc::new(Self { log, failed_logins })
     }
 }
 
@@ -66,28 +35,54 @@ pub async fn record(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let (uri, is_grpc) = (request.uri().clone(), grpc::is_call(&request));
     let caller = request.extensions_mut().remove::<Caller>().expect("the listener has added it");
-    let trail = Trail { log: recorder.log.clone(), caller };
+    let (trail, is_grpc) = (Trail::new(recorder.log.clone(), caller), grpc::is_call(&request));
     request.extensions_mut().insert(trail.clone());
-    let mut response = next.run(request).await;
+    if !(trail.is_recorded() && pays_or_cancels(&request)) {
+        return answer(&recorder, &trail, request, next).await;
+    }
+    // A hang-up drops this handler, and must not leave a key undone that the log has as received.
+    let (mut sender, response) = oneshot::channel();
+    tokio::spawn(async move {
+        let mut answer = pin!(answer(&recorder, &trail, request, next));
+        tokio::select! {
+            response = &mut answer => drop(sender.send(response)),
+            () = sender.closed() => {
+                let _counted = trail.orphan();
+                answer.await;
+            }
+        }
+    });
+    let stopping = |_| refuse(Refusal::Interrupted("the gateway is stopping".into()), is_grpc);
+    response.await.unwrap_or_else(stopping)
+}
 
+/// A stream of payments has a task of its own already.
+fn pays_or_cancels(request: &Request) -> bool {
+    let path = request.uri().path();
+    (path.starts_with("/v1/transactions") && request.method() != Method::GET)
+        || path.ends_with("/CancelTransaction")
+}
+
+async fn answer(recorder: &Recorder, trail: &Trail, request: Request, next: Next) -> Response {
+    let (uri, is_grpc) = (request.uri().clone(), grpc::is_call(&request));
+    let mut response = next.run(request).await;
     let (path, status) = (uri.path(), response.status());
     let refused = (status >= StatusCode::BAD_REQUEST).then(|| Fate::refused(status));
+    let attempt = response.extensions_mut().remove::<Attempt>();
     let Some(fate) = response.extensions_mut().remove().or(refused) else { return response };
-    let subject = match response.extensions_mut().remove::<Subject>() {
-        Some(subject) => subject,
+    let attempt = match attempt {
+        Some(attempt) => attempt,
         None if PROBES.contains(&path) => return response,
         None if trail.caller.name.is_none() => {
             recorder.failed_logins.inc();
-            let Some(omitted) = recorder.logins.lock().count() else { return response };
-            Subject::login(path, omitted)
+            trail.attempt([Subject::login(path)])
         }
         // That a key or a receipt is unknown is an answer, and no refusal.
         None if fate.status == Some(StatusCode::NOT_FOUND.as_u16()) => return response,
-        None => Subject::request(path),
+        None => trail.attempt([Subject::request(path)]),
     };
-    match trail.conclude([(&subject, fate)]).await {
+    match attempt.conclude([fate]).await {
         Err(unrecorded) if fate.status.is_none() => refuse(unrecorded, is_grpc),
         _ => response,
     }
@@ -102,20 +97,4 @@ pub fn refuse(refusal: Refusal, is_grpc: bool) -> Response {
     let mut response = tonic::Status::from(refusal).into_http();
     response.extensions_mut().insert(fate);
     response
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_flood_of_failed_logins_gets_few_lines_and_the_next_line_counts_the_rest() {
-        let mut logins = Logins::new();
-        assert_eq!(
-            (0..LOGIN_LINES + 50).filter_map(|_| logins.count()).count() as u64,
-            LOGIN_LINES
-        );
-        tokio::time::advance(WINDOW).await;
-        assert_eq!([logins.count(), logins.count()], [Some(50), Some(0)]);
-    }
 }

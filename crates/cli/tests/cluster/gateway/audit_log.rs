@@ -1,17 +1,21 @@
 //! What `--audit-log` records, and that nothing is paid without it.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::time::Instant;
 
 use futures::future::join_all;
-use futures::stream;
+use futures::{FutureExt, stream};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tidelog_core::Digest;
 use tidelog_gateway::api::{Payment, SubmitRequest, SubmitResponse, TransactionRequest};
+use tokio::task::{JoinSet, block_in_place};
 
 use super::cancellations::delete;
 use super::harness::*;
 use super::not_after::NOT_AFTER;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, until};
 
 /// The lines of `file`, without the time and the address that each must have.
 fn lines(cluster: &Cluster, file: &str) -> Vec<Value> {
@@ -146,4 +150,69 @@ async fn while_its_log_cannot_be_written_a_gateway_pays_nothing_and_then_it_goes
     assert!(
         lines(&cluster, "logs/audit").contains(&json!({"action": "audit", "outcome": "resumed"}))
     );
+}
+
+/// The keys whose last line is `received`, once the file has such a line for `count` keys.
+fn left_open(cluster: &Cluster, count: usize) -> Option<Vec<String>> {
+    let text = fs::read_to_string(cluster.path("audit")).unwrap();
+    let lines = text.lines().filter_map(|it| serde_json::from_str::<Value>(it).ok());
+    let last = BTreeMap::from_iter(
+        lines.filter_map(|it| Some((it["key"].as_str()?.to_owned(), it["outcome"] == "received"))),
+    );
+    (last.len() == count).then(|| last.into_iter().filter(|it| it.1).map(|it| it.0).collect())
+}
+
+/// Sends a key through each interface that pays or cancels, and waits until the log has them all.
+async fn receive_in_every_way(cluster: &Cluster, app: &App) -> JoinSet<()> {
+    let (mut requests, [streaming, cancelling]) = (JoinSet::new(), [(); 2].map(|()| app.clone()));
+    requests.spawn(send(app.post("posted", "", "10")).map(drop));
+    requests.spawn(send(delete(app, "/deleted")).map(drop));
+    requests.spawn(async move { drop(submit(&streaming, "", &["streamed"]).await) });
+    let cancelled = TransactionRequest { key: "cancelled".into() };
+    requests.spawn(async move { drop(cancelling.grpc().cancel_transaction(cancelled).await) });
+    block_in_place(|| until("four keys", || left_open(cluster, 4).is_some()));
+    requests
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_log_has_received_is_carried_out_or_closed_though_its_application_hangs_up() {
+    let cluster = Cluster::running(4);
+    // A gateway that has yet to read its chain holds all requests between the log and the driver.
+    (0..4).for_each(|node| pause(cluster.process_id(node)));
+    let (_gateway, app) = start(&cluster, &["--audit-log=audit", "--node=0"]);
+    receive_in_every_way(&cluster, &app).await.shutdown().await;
+    (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
+    block_in_place(|| until("all outcomes", || left_open(&cluster, 4) == Some(Vec::new())));
+    let counted = counted(&cluster, 0).await;
+    for line in lines(&cluster, "audit").iter().filter(|it| it["outcome"] == "saved") {
+        assert_eq!(counted[line["key"].as_str().unwrap()], Some(position(line)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stop_gives_all_that_the_log_has_received_its_last_line() {
+    let (cluster, gateway, app) = start_alone(&["--audit-log=audit"]).await;
+    let _requests = receive_in_every_way(&cluster, &app).await;
+    assert!(block_in_place(|| gateway.terminate()).success());
+    assert_eq!(left_open(&cluster, 4), Some(Vec::new()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_credentials_refusals_get_a_limited_number_of_lines() {
+    let cluster = Cluster::running(4);
+    let list = [("billing", "pay"), ("careless", "pay"), ("monitor", "monitor")];
+    let list = list.map(|(name, right)| application(name, &[right]));
+    fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, app) = start(&cluster, &["--applications=list.toml", "--audit-log=audit"]);
+    let began = Instant::now();
+    for _ in 0..7 {
+        join_all((0..100).map(|_| send(app.get("/v1/log").bearer_auth("monitor")))).await;
+    }
+    submit(&app, "careless", &["two\nlines"; 5000]).await.unwrap();
+    assert_eq!(send(app.get("/v1/log").bearer_auth("billing")).await.0, 403);
+    let (all, most) =
+        (lines(&cluster, "audit"), 600 * (1 + began.elapsed().as_secs() as usize / 50));
+    let count = |name| all.iter().filter(|it| it["application"] == name).count();
+    assert!(["monitor", "careless"].iter().all(|it| (600..=most).contains(&count(*it))));
+    assert_eq!(count("billing"), 1);
 }
