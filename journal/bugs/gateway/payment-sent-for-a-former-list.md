@@ -10,7 +10,7 @@
 2. An owner sealed a signed batch again after a handover without looking at its `parties`. So honest validators put it in the log, as a copy that does not count and that everybody can read.
 3. Nothing told the application that its payment had left under the former list.
 
-**Fix.** [Validators give notice, and every upload needs a lease](../../decisions/gateway/a-lease-on-the-parties.md) (rule Y8). An owner drops a batch for a former list. An answer says `exposed` if its upload had begun before the handover.
+**Fix.** [Validators give notice, and every upload needs a lease](../../decisions/gateway/a-lease-on-the-parties.md) (rule Y8). An owner drops a batch for a former list. An answer has the header `Tidelog-Exposed` if its upload had begun before the handover.
 
 **Cost.** A change of the parties pauses the log for 2 s. The decision has the other figures.
 

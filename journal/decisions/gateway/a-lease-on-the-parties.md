@@ -27,4 +27,4 @@ With the chosen one, any proof that the epoch had not ended at some moment is a 
 - **The gateway's clock advances by the steady clock or the wall clock,** whichever has run further, since the steady one misses a machine's sleep.
 - **Voters do not refuse a batch for a former list.** Owners of 0.4.0 seal those again, and their lanes would stand still for good. It would gain nothing against a liar, who has the bytes and can publish them as a plain transaction.
 - **Beside validators of 0.4.0,** an answer without `notice_ms` counts as a full notice. The promise then holds from 2 s after the handover, and nothing waits.
-- **`exposed` is a field of its own.** An empty `readers` would have said the same of a payment in the clear, but applications use that list to see that their payee can open the payment.
+- **Exposure is told in a header.** We first made it a field of the body, and then saw that this breaks P3: only one process knows it, and a body must be the same at every gateway. An empty `readers` has that fault too, and applications use that list to see that their payee can open the payment.

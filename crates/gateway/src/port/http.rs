@@ -79,8 +79,6 @@ struct Transaction<'a> {
     not_after: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     readers: Vec<String>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    exposed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
@@ -95,8 +93,7 @@ impl<'a> Transaction<'a> {
         let (time, not_after, receipt) = (status.time(), status.not_after(), status.receipt());
         receipt.map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
         let readers = status.readers(&payments.readers);
-        let (state, exposed) = (Some(state), status.is_exposed(&payments.exposure));
-        Ok(Self { state, position, reason, time, not_after, readers, exposed, receipt })
+        Ok(Self { state: Some(state), position, reason, time, not_after, readers, receipt })
     }
 }
 
@@ -137,7 +134,7 @@ async fn submit(
                 problem_with(StatusCode::GONE, reason.detail(), members)
             }
         };
-        Ok((Extension(Fate::of_status(&status)), answer))
+        Ok((Extension(Fate::of_status(&status)), exposure(payments, &status), answer))
     };
     let answer = timeout(ANSWER_WAIT, pay).await.unwrap_or(Err(Refusal::Timeout));
     Ok((Extension(attempt), about(&key, answer)).into_response())
@@ -166,6 +163,11 @@ fn not_after(headers: &HeaderMap) -> Result<Option<Timestamp>, Refusal> {
                    as in 2027-01-09T23:14:12.000Z";
     let time = text.and_then(|it| Timestamp::parse_deadline(it).ok());
     time.map(Some).ok_or_else(|| Refusal::Invalid(problem.into()))
+}
+
+/// Only one gateway knows this, so it is no part of the body, which is the same at all.
+fn exposure(payments: &Payments, status: &Status) -> Option<[(&'static str, &'static str); 1]> {
+    status.is_exposed(&payments.exposure).then_some([("tidelog-exposed", "true")])
 }
 
 /// Names the `key` in its `answer`, so that a client can tell that from another server's, and from one about a key
@@ -224,7 +226,8 @@ async fn transaction(
         let payments = shared.payments_of(permit)?;
         let status = state_of(payments, key, attempt.as_ref()).await?;
         let fate = attempt.as_ref().map(|_| Extension(Fate::of_status(&status)));
-        Ok((fate, Json(Transaction::new(payments, permit, &status)?)).into_response())
+        let body = Json(Transaction::new(payments, permit, &status)?);
+        Ok((fate, exposure(payments, &status), body).into_response())
     };
     let answer = about(key, answer.await);
     (attempt.map(Extension), answer).into_response()

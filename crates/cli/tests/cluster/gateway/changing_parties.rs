@@ -14,12 +14,12 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use serde_json::Value;
 use tidelog_core::{Account, Envelope, Receipt, Sealed, Slot, ViewKeyFile, ViewKeyring};
-use tidelog_gateway::api::{Payment, SubmitRequest, TransactionRequest};
+use tidelog_gateway::api::TransactionRequest;
 use tokio::time::Instant;
 
 use super::harness::*;
 use super::network::{Mode, Network};
-use crate::harness::{Cluster, Process};
+use crate::harness::Cluster;
 
 const PAYERS: [&str; 3] = ["payer-0", "payer-1", "payer-2"];
 /// Every key begins so, and all keys have one length.
@@ -34,8 +34,17 @@ fn epoch_of(key: &str) -> u64 {
     key[MARK.len()..][..1].parse().unwrap()
 }
 
+/// Whether the answer about `key`, which is settled, says that it is exposed.
+pub async fn is_exposed(app: &App, key: &str) -> bool {
+    let answer = app.get(&format!("/v1/transactions/{key}")).send().await.unwrap();
+    let answer = answer.error_for_status().unwrap();
+    answer.headers().get("Tidelog-Exposed").is_some_and(|it| it == "true")
+}
+
+/// Its answer, with that header as a further field.
 async fn pay(app: &App, key: String) -> (String, Value) {
-    let answer = app.pay(&key, "?topic=bob", "10").await;
+    let mut answer = app.pay(&key, "?topic=bob", "10").await;
+    answer["exposed"] = is_exposed(app, &key).await.into();
     (key, answer)
 }
 
@@ -170,38 +179,26 @@ async fn no_payment_leaves_for_a_former_list_of_parties_beside_paused_and_cut_of
     }
 }
 
-/// A gateway with the other firm's spare key that has uploaded the keys `exposed` and `exposed-late` to validators
-/// without a quorum, and was down while a charter listed a further party.
-pub async fn with_exposed_payments(cluster: &mut Cluster, offset: u16) -> (Process, App) {
-    let flags = ["--payer-key", ".tidelog/payer-1/spare-1.key", "--node=0"];
-    let (gateway, app) = start_in(cluster, "exposing", offset, &flags);
-    assert!(app.pay("earlier", "", "10").await["exposed"].is_null());
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() {
+    let mut cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &["--node=0"]);
+    app.pay("earlier", "", "10").await;
     (2..4).for_each(|node| cluster.kill(node));
-    let payment = |(key, not_after_ms): (&str, _)| Payment {
-        key: key.into(),
-        data: "10".into(),
-        not_after_ms,
-        ..Payment::default()
-    };
-    let payments = [("exposed", 0), ("exposed-late", 1_000_000_000_000)].map(payment).into();
-    let requests = futures::stream::iter([SubmitRequest { payments }]);
-    let _answers = app.grpc().submit(requests).await.unwrap();
-    app.until_metric("pending", 2).await;
+    tokio::spawn(send(app.post("exposed", "", "10")));
+    app.until_metric("pending", 1).await;
     app.until_metric("unanswered_batches", 1).await;
     drop(gateway);
     (0..2).for_each(|node| cluster.kill(node));
     cluster.start_all();
-    let party = super::sealing::new_key(cluster, "bob", "bob");
+    let party = super::sealing::new_key(&cluster, "bob", "bob");
     cluster.change_charter(&party.each_ref().map(String::as_str));
-    start_in(cluster, "exposing", offset, &flags)
-}
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() {
-    let mut cluster = Cluster::running(4);
-    let (_gateway, app) = with_exposed_payments(&mut cluster, 0).await;
+    let (_gateway, app) = start(&cluster, &[]);
     for (key, exposed) in [("exposed", true), ("earlier", false), ("later", false)] {
-        assert_eq!(app.pay(key, "", "10").await["exposed"] == true, exposed, "{key}");
+        app.pay(key, "", "10").await;
+        let retry = app.post(key, "", "10").send().await.unwrap();
+        assert_eq!(retry.headers().contains_key("Tidelog-Exposed"), exposed, "{key}");
         let known = app.grpc().get_transaction(TransactionRequest { key: key.into() }).await;
         assert_eq!(known.unwrap().into_inner().outcome.unwrap().exposed, exposed, "{key}");
     }

@@ -13,7 +13,6 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
 use super::cancellations::delete;
-use super::changing_parties::with_exposed_payments;
 use super::harness::*;
 use super::not_after::NOT_AFTER;
 use super::proofs::{statement_path, verify};
@@ -261,11 +260,6 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
     let (_keyless, keyless) = start_with(&cluster, 3, &[]);
     api.expect(200, keyless.get("/v1/log?current=true")).await;
-
-    let (_gateway, exposing) = with_exposed_payments(&mut cluster, 4).await;
-    api.expect(200, exposing.post("exposed", "", "10")).await;
-    api.expect(200, exposing.get("/v1/transactions/exposed")).await;
-    api.expect(410, exposing.post("exposed-late", "", "10")).await;
 
     // These take mirrors that lie, which the gateway's own tests of refutations have.
     let need_liars = [

@@ -230,7 +230,7 @@ async fn a_gateway_that_has_missed_the_first_list_of_parties_sends_no_payment_in
         (0..4).for_each(|node| cluster.signal(node, Signal::CONT));
     };
     let (answer, ()) = tokio::join!(app.pay("late", "?topic=payer-1", "MARKER"), resume);
-    assert_eq!((&answer["readers"], &answer["exposed"]), (&json!(["payer-1"]), &Value::Null));
+    assert_eq!(answer["readers"], json!(["payer-1"]));
     let was_sent = |text| network.sent().iter().any(|it| holds(it, text));
     assert!(was_sent("VISIBLE") && !was_sent("MARKER"));
 }
