@@ -16,6 +16,7 @@ use super::cancellations::delete;
 use super::harness::*;
 use super::not_after::NOT_AFTER;
 use crate::harness::{Cluster, until};
+use crate::small_disk::SmallDisk;
 
 /// The lines of `file`, without the time and the address that each must have.
 fn lines(cluster: &Cluster, file: &str) -> Vec<Value> {
@@ -215,4 +216,21 @@ async fn each_credentials_refusals_get_a_limited_number_of_lines() {
     let count = |name| all.iter().filter(|it| it["application"] == name).count();
     assert!(["monitor", "careless"].iter().all(|it| (600..=most).contains(&count(*it))));
     assert_eq!(count("billing"), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root and mount, for a small disk"]
+async fn a_line_that_still_fits_does_not_end_the_alarm_of_a_list_that_does_not() {
+    let cluster = Cluster::running(4);
+    let disk = SmallDisk::at(&cluster.path("small"), 1);
+    let (_gateway, app) = start(&cluster, &["--audit-log=small/audit"]);
+    let keys = Vec::from_iter((0..10_000).map(|it| it.to_string()));
+    let keys = Vec::from_iter(keys.iter().map(String::as_str));
+    assert_eq!(submit(&app, "", &keys).await.unwrap_err().code(), tonic::Code::Unavailable);
+    app.until_counted("refused", keys.len()).await;
+    app.pay("small", "", "10").await;
+    assert_eq!((app.metric("audit_log_failing").await, app.metric("can_pay").await), (1, 0));
+    disk.grow(10);
+    app.until_metric("audit_log_failing", 0).await;
+    submit(&app, "", &keys).await.unwrap();
 }

@@ -149,3 +149,20 @@ async fn a_malformed_request_does_not_fail_the_requests_before_it() {
     let first = answer.get(frame(&[]).len()..).expect("the valid request got no response");
     assert_eq!(SubmitResponse::decode(first).unwrap().outcomes[0].state(), State::Saved);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_question_about_a_key_whose_batch_no_validator_sends_ends_as_unavailable() {
+    let cluster = Cluster::running(4);
+    let (gateway, app) = start(&cluster, &[]);
+    app.pay("paid", "", "10").await;
+    drop(gateway);
+    std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
+    (0..4).for_each(|node| pause(cluster.process_id(node)));
+    let (_gateway, app) = start(&cluster, &["--node=0"]);
+    let (mut asking, mut cancelling) = (app.grpc(), app.grpc());
+    let key = || TransactionRequest { key: "paid".into() };
+    let answers = tokio::join!(asking.get_transaction(key()), cancelling.cancel_transaction(key()));
+    for refusal in [answers.0.unwrap_err(), answers.1.unwrap_err()] {
+        assert!(refusal.message().contains("has not answered in time"), "{refusal}");
+    }
+}
