@@ -157,7 +157,7 @@ async fn a_question_about_a_key_whose_batch_no_validator_sends_ends_as_unavailab
     app.pay("paid", "", "10").await;
     drop(gateway);
     std::fs::remove_dir_all(cluster.path("outbox/batches")).unwrap();
-    (0..4).for_each(|node| pause(cluster.process_id(node)));
+    (0..4).for_each(|node| super::harness::pause(cluster.process_id(node)));
     let (_gateway, app) = start(&cluster, &["--node=0"]);
     let (mut asking, mut cancelling) = (app.grpc(), app.grpc());
     let key = || TransactionRequest { key: "paid".into() };
