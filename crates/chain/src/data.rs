@@ -140,7 +140,7 @@ pub struct Link {
     pub proof: OrderProof,
     /// Its transactions, of which an invalid batch has none.
     pub batch: Batch,
-    /// Its envelopes. Only a thief repeats a key, and then the first record holds.
+    /// Its envelopes. A key that an earlier batch has is a thief's, or has outlived its retention.
     pub keys: Vec<KeyRecord>,
     /// Its age, by its block and the `elapsed` of later batches (rule T6).
     pub age: Age,

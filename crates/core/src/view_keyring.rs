@@ -170,8 +170,18 @@ impl<'a> PayerView<'a> {
 
     /// Appends the sealed form of `envelope` to `bytes`. That is the same each time.
     pub fn seal(&mut self, envelope: &Envelope, bytes: &mut Vec<u8>) -> Result<(), SealError> {
-        let payer = self.as_payer()?;
+        self.as_payer()?;
         SealError::check(self.parties, envelope)?;
+        self.seal_checked(envelope, bytes)
+    }
+
+    /// The same for an envelope that fits, even if the charter refuses one of its topics.
+    pub fn seal_checked(
+        &mut self,
+        envelope: &Envelope,
+        bytes: &mut Vec<u8>,
+    ) -> Result<(), SealError> {
+        let payer = self.as_payer()?;
         let readers = self.parties.readers(payer, envelope.topics());
         readers.iter().for_each(|reader| _ = self.pair(reader));
         let pair = |reader: &Party| &*self.pairs[&address(reader)];

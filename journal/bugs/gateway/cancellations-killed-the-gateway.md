@@ -29,7 +29,7 @@ A cancellation takes its payment's place under the same number, and an entry of 
 what has changed. Waste from any other source is bounded by one rule, and a full folder reads on.
 [The decision](../../decisions/gateway/a-journal-of-changes.md) has the design and its cost.
 
-The new test also pins a case that was wrong before. If a payment won against its cancellation across a
+Another independent test found a further case, which the same change mends. If a payment won against its cancellation across a
 restart, or at a standby, the rest of its list was withdrawn although nothing conflicted.
 
 ## Tests

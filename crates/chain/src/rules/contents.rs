@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::thread;
 
 use tidelog_core::{
-    Account, Batch, Effect, Envelope, Meaning, OrderProof, Parties, PayerView, SealError, Sealed,
-    Unreadable, ViewKeyring,
+    Account, Batch, Effect, Envelope, Meaning, OrderProof, Parties, PartyLists, PayerView,
+    SealError, Sealed, Unreadable, ViewKeyring,
 };
 
 use crate::data::{ContentHash, KeyHash, KeyRecord, Request, Verdict};
@@ -41,9 +41,14 @@ impl Contents {
 
     /// The batch of `envelopes` for these `parties`, unless it [lacks](Self::lack) their key.
     ///
-    /// A payment that they refuse was taken under an earlier charter. It becomes a cancellation,
-    /// since its payee could not read it.
-    pub fn batch(&self, parties: &Parties, envelopes: &[Cow<Envelope>]) -> Option<Batch> {
+    /// A payment that they refuse was taken under an earlier one of the `lists`. It becomes a
+    /// cancellation only if its payee could not read it.
+    pub fn batch(
+        &self,
+        lists: &PartyLists,
+        parties: &Parties,
+        envelopes: &[Cow<Envelope>],
+    ) -> Option<Batch> {
         if parties.is_empty() {
             return Batch::of(envelopes.iter().map(|it| it.bytes()));
         }
@@ -54,7 +59,13 @@ impl Contents {
             let mut ranges = Vec::with_capacity(envelopes.len());
             for envelope in envelopes {
                 let start = bytes.len();
-                if view.seal(envelope, &mut bytes).is_err() {
+                let sealed = match view.seal(envelope, &mut bytes) {
+                    Err(SealError::Unowned(_)) if self.reaches_payees(lists, parties, envelope) => {
+                        view.seal_checked(envelope, &mut bytes)
+                    }
+                    sealed => sealed,
+                };
+                if sealed.is_err() {
                     view.seal(&Envelope::cancellation(envelope.key()).ok()?, &mut bytes).ok()?;
                 }
                 ranges.push(start..bytes.len());
@@ -66,6 +77,16 @@ impl Contents {
         Batch::of(
             parts.iter().flat_map(|(bytes, ranges)| ranges.iter().map(|it| &bytes[it.clone()])),
         )
+    }
+
+    /// Whether one of `parties` besides the payer can read `envelope`, and none of its topics has
+    /// lost its owner since an earlier one of the `lists`.
+    fn reaches_payees(&self, lists: &PartyLists, parties: &Parties, envelope: &Envelope) -> bool {
+        let earlier = || lists.all().filter(|it| it.changed_in() < parties.changed_in());
+        let has_lost_owner =
+            |topic| parties.owner(topic).is_none() && earlier().any(|it| it.owner(topic).is_some());
+        envelope.topics().any(|it| parties.owner(it).is_some_and(|it| it.name != self.payer))
+            && !envelope.topics().any(has_lost_owner)
     }
 
     /// The keys that a `batch` of this copy uses up in the slot of `proof`. It holds the

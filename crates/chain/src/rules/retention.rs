@@ -30,6 +30,12 @@ impl Stated {
         self.before(Slot(u64::MAX))
     }
 
+    /// Whether a key that has counted at `slot`, with the beat `counted`, can have been forgotten
+    /// by the beat `later`.
+    pub fn has_outlived(&self, slot: Slot, counted: Beat, later: Beat) -> bool {
+        Age { running: Duration::MAX, beat: counted }.least(later) >= self.before(slot.next())
+    }
+
     /// The longest retention that a key before the slot `end` has. Each has the least that any
     /// charter has stated since it counted, so no charter makes a gateway need a key again.
     fn before(&self, end: Slot) -> Duration {

@@ -473,7 +473,7 @@ impl Writer {
     ) -> Option<Batch> {
         let keys = self.pending.within(numbers);
         let envelopes = keys.map(|(number, it)| envelope(number, it, cancels_below));
-        self.contents.batch(parties, &Vec::from_iter(envelopes))
+        self.contents.batch(self.cluster.party_lists(), parties, &Vec::from_iter(envelopes))
     }
 
     fn remember(

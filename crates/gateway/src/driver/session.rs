@@ -100,14 +100,16 @@ impl Session {
     pub fn open(setup: &Setup, before: Option<&Remains>) -> Result<Self, Error> {
         let Setup { disk, config, import, client, chains, runtime, metrics, .. } = setup;
         let owner = Owner { cluster: config.cluster.cluster(), account: config.signer.account() };
-        let (folder, mut backlog) = Folder::open(disk.clone(), owner, setup.disk_bytes)?;
+        let known = client.cluster();
+        let stated = Stated::of(&known, owner.account);
+        let (folder, mut backlog) = Folder::open(disk.clone(), owner, &stated, setup.disk_bytes)?;
         let opened = before.map_or_else(Instant::now, |it| it.opened);
-        let (now, validators, known) = (opened.elapsed(), chains.candidates(), client.cluster());
+        let (now, validators) = (opened.elapsed(), chains.candidates());
         before.inspect(|it| backlog.keep_times(&it.pending, now));
         let (home, cluster) = (validators[0], known.charter().signers().clone());
         let mut config =
             Config { cluster, validators, seed: Digest(rand::random()), ..config.clone() };
-        config.retention.stated = Stated::of(&known, owner.account);
+        config.retention.stated = stated;
         config.retention.outbox = import.as_ref().map(Import::outbox);
         let history = folder.tip().zip(folder.reach(backlog.running_time));
         let (lease, exposure) = (setup.lease.clone(), setup.exposure.clone());
@@ -232,7 +234,9 @@ impl Session {
     fn follow_charters(&mut self) {
         let cluster = self.client.cluster();
         if std::mem::replace(&mut self.epoch, cluster.epoch()) != self.epoch {
-            self.payer.handle_charters(self.now(), Stated::of(&cluster, self.key.0));
+            let stated = Stated::of(&cluster, self.key.0);
+            self.folder.follow_charters(&stated);
+            self.payer.handle_charters(self.now(), stated);
         }
         // A client also gets other validators when its only one has left.
         let parties = cluster.party_lists().newest().changed_in();

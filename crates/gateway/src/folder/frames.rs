@@ -94,12 +94,25 @@ impl Files {
 
     /// The record at `offset`, unless it is missing or damaged.
     pub fn record<T: DeserializeOwned>(&self, path: &str, offset: u64) -> Result<Option<T>, Error> {
+        Ok(self.body(path, offset)?.and_then(|it| codec::decode(&it).ok()))
+    }
+
+    /// The same for its first fields.
+    pub fn record_start<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        offset: u64,
+    ) -> Result<Option<T>, Error> {
+        Ok(self.body(path, offset)?.and_then(|it| codec::decode_start(&it).ok()))
+    }
+
+    fn body(&self, path: &str, offset: u64) -> Result<Option<Vec<u8>>, Error> {
         let Some((length, sum)) = parse_head(path, offset, &self.read(path, offset, HEAD_BYTES)?)
         else {
             return Ok(None);
         };
         let body = self.read(path, offset + HEAD_BYTES as u64, length)?;
-        Ok(intact(&body, sum).and_then(|it| codec::decode(it).ok()))
+        Ok(Some(body).filter(|it| intact(it, sum).is_some()))
     }
 
     /// The bytes of a whole file, to be [scanned](Scan).

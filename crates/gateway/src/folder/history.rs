@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Tip};
+use tidelog_chain::{Age, Horizon, KeyRecord, Link, Preceding, Reach, Stated, Tip};
 use tidelog_core::{Ack, OrderProof, PayerHeader, Position, Slot};
 
 use super::ages::{Ages, Date, Signed, Time, duration, millis};
@@ -23,10 +23,10 @@ use super::former_ages;
 use super::frames::{Appender, Files, numbered};
 use super::index::Index;
 use super::label::{self, Label, Owner};
+use super::repeats::LINKS;
 use super::run::{Entry, Head, Record, Span};
 use crate::Error;
 
-const LINKS: &str = "links";
 const BATCHES: &str = "batches";
 const ACKS: &str = "acks";
 /// A segment ends with the batch that takes it to this many keys, since those are in memory.
@@ -94,6 +94,7 @@ impl History {
     pub fn open(
         files: &Files,
         owner: Owner,
+        stated: &Stated,
         now: Duration,
         run_bytes: u64,
         unsettled: &[PayerHeader],
@@ -119,7 +120,7 @@ impl History {
             return Self::delete(files, owner).map(|()| None);
         }
         let (index, Replayed { end, signed, last }) =
-            fill_index(files, &mut segments, run_bytes, unsettled)?;
+            fill_index(files, stated, &mut segments, run_bytes, unsettled)?;
         remove_others(files, &segments)?;
         let mut ages = ages.map_or_else(|| infer_ages(files, &segments, end), Ok)?;
         ages.truncate(segments.len(), signed);
@@ -186,11 +187,17 @@ impl History {
     }
 
     /// Begins the history of a folder that has none.
-    pub fn begin(files: &Files, owner: Owner, now: Duration, tip: Tip) -> Result<Self, Error> {
+    pub fn begin(
+        files: &Files,
+        owner: Owner,
+        stated: &Stated,
+        now: Duration,
+        tip: Tip,
+    ) -> Result<Self, Error> {
         // This time names the first segment, so it differs from that of every other history.
         let end = End { tip, answered_by: Time::MIN + Time::from(rand::random::<u32>()) };
         let (segment, links, batches) = Segment::create(files, 0, end);
-        let (segments, index) = ([segment].into(), Index::new(files, 0));
+        let (segments, index) = ([segment].into(), Index::new(files, 0, stated));
         let has_expired = Reach::beginning_at(tip.next_slot).preceding == Preceding::Expired;
         let mut ages = Ages::new(millis(now), has_expired);
         ages.push(end.answered_by, None);
@@ -307,7 +314,7 @@ impl History {
         let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");
         (open.link_bytes, open.batch_bytes) = (self.links.size(), self.batches.size());
-        stored.add_to(&mut self.index, open.number, offset);
+        stored.add_to(&mut self.index, open.number, offset)?;
         Ok(stored.entries(open.number, offset).collect())
     }
 
@@ -417,6 +424,7 @@ fn find_acks(files: &Files, record: &Record) -> Result<(Option<Vec<Ack>>, u64), 
 /// It also returns what the last segment comes to.
 fn fill_index(
     files: &Files,
+    stated: &Stated,
     segments: &mut VecDeque<Segment>,
     run_bytes: u64,
     unsettled: &[PayerHeader],
@@ -428,7 +436,8 @@ fn fill_index(
         let starts = segments.start < first || hash(segments.start) == Some(*before);
         starts && segments.end > first && hash(segments.end) == Some(*after)
     };
-    let (mut runs, mut index, mut at) = (Index::survey(files, fits)?, Index::new(files, first), 0);
+    let (mut runs, mut index, mut at) =
+        (Index::survey(files, fits)?, Index::new(files, first, stated), 0);
     let last = loop {
         let number = segments[at].number;
         let starts_here = |run: &mut Head| run.span.segments.start.max(first) == number;
@@ -489,8 +498,9 @@ fn infer_ages(files: &Files, segments: &VecDeque<Segment>, end: End) -> Result<A
 }
 
 impl StoredLink {
-    fn add_to(&self, index: &mut Index, segment: u32, offset: u64) {
-        self.entries(segment, offset).for_each(|(key, record)| index.insert(key, record));
+    fn add_to(&self, index: &mut Index, segment: u32, offset: u64) -> Result<(), Error> {
+        index.repeats.follow(&self.proof);
+        self.entries(segment, offset).try_for_each(|(key, record)| index.insert(key, record))
     }
 
     fn entries(&self, segment: u32, offset: u64) -> impl Iterator<Item = Entry> {
@@ -528,6 +538,7 @@ impl Segment {
         let mut scan = files.scan(&path)?;
         let mut replayed = Replayed { end: self.opening, signed: Signed::default(), last: None };
         scan.next::<End>();
+        index.repeats.skip();
         loop {
             self.link_bytes = scan.offset();
             let follows = |link: &StoredLink| link.proof.before == Some(replayed.end.tip.hash);
@@ -540,7 +551,7 @@ impl Segment {
             {
                 return Ok(replayed);
             }
-            link.add_to(index, self.number, self.link_bytes);
+            link.add_to(index, self.number, self.link_bytes)?;
             let context = link.proof.header.payer().and_then(|it| it.part.context);
             replayed.end = link.end;
             replayed.end.tip.height = context.map(|it| it.height);

@@ -12,10 +12,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use indexmap::IndexMap;
 use itertools::Itertools;
-use tidelog_chain::KeyHash;
+use tidelog_chain::{KeyHash, Stated};
 
 use super::filter::Filter;
 use super::frames::Files;
+use super::repeats::Repeats;
 use super::run::{Entry, FOLDER, Head, Record, Run, Span};
 use crate::Error;
 
@@ -35,6 +36,7 @@ pub struct Index {
     /// Oldest first.
     parts: Vec<Part>,
     open: Table,
+    pub repeats: Repeats,
     /// The keys of earlier segments are forgotten.
     floor: u32,
     /// The segments of each merge that is under way, with the room that it needs beyond [`Self::bytes`].
@@ -96,9 +98,10 @@ impl Part {
 }
 
 impl Index {
-    pub fn new(files: &Files, floor: u32) -> Self {
+    pub fn new(files: &Files, floor: u32, stated: &Stated) -> Self {
         let (parts, open, under_way, obsolete, deleting_bytes) = Default::default();
-        Self { files: files.clone(), parts, open, floor, under_way, obsolete, deleting_bytes }
+        let (repeats, files) = (Repeats::new(files, stated), files.clone());
+        Self { files, parts, open, repeats, floor, under_way, obsolete, deleting_bytes }
     }
 
     /// The runs on the disk that `fit` the history. The others are deleted.
@@ -120,28 +123,31 @@ impl Index {
         Ok(())
     }
 
-    /// A thief can repeat a key. The first record holds, so that no answer changes.
+    /// The record of `key` that [holds](Repeats::choose).
     pub fn get(&self, key: KeyHash) -> Result<Option<Record>, Error> {
         let filters = self.parts.iter().filter_map(Part::run).map(|it| &it.filter);
-        let may_be_in_run = Filter::may_any_have(filters, key);
+        let (may_be_in_run, mut records) = (Filter::may_any_have(filters, key), Vec::new());
         for part in &self.parts {
-            let found = match part {
-                Part::Table(_, table) => table.get(&key).copied(),
-                Part::Run(run) if may_be_in_run => {
-                    self.discard_if_damaged(run.get(&self.files, key, self.floor))?
-                }
-                Part::Run(_) => continue,
-            };
-            if found.is_some() {
-                return Ok(found);
+            match part {
+                Part::Table(_, table) => records.extend(table.get(&key)),
+                Part::Run(run) if may_be_in_run => records
+                    .extend(self.discard_if_damaged(run.get(&self.files, key, self.floor))?),
+                Part::Run(_) => {}
             }
         }
-        Ok(self.open.get(&key).copied())
+        let mut records = records.into_iter().chain(self.open.get(&key).copied());
+        let first = records.next();
+        let choose = |first| records.try_fold(first, |held, it| self.repeats.choose(held, it));
+        first.map(choose).transpose()
     }
 
     /// Adds a key of the open segment.
-    pub fn insert(&mut self, key: KeyHash, record: Record) {
-        self.open.entry(key).or_insert(record);
+    pub fn insert(&mut self, key: KeyHash, record: Record) -> Result<(), Error> {
+        let held = self.open.entry(key).or_insert(record);
+        if *held != record {
+            *held = self.repeats.choose(*held, record)?;
+        }
+        Ok(())
     }
 
     pub fn open_keys(&self) -> usize {

@@ -29,6 +29,7 @@ mod index;
 mod journal;
 mod label;
 mod parity;
+mod repeats;
 mod replay;
 mod reserved;
 mod run;
@@ -40,7 +41,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_chain::{
-    Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing, Tip,
+    Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing,
+    Stated, Tip,
 };
 use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
@@ -113,6 +115,7 @@ impl Usage {
 pub struct Folder {
     files: Files,
     owner: Owner,
+    stated: Stated,
     disk_bytes: u64,
     journal: Journal,
     history: Option<History>,
@@ -187,11 +190,12 @@ impl Folder {
     pub fn open(
         disk: Arc<dyn Disk>,
         owner: Owner,
+        stated: &Stated,
         disk_bytes: u64,
     ) -> Result<(Self, Backlog), Error> {
         let files = Files::new(disk);
         loop {
-            match Self::try_open(&files, owner, disk_bytes) {
+            match Self::try_open(&files, owner, stated, disk_bytes) {
                 // The run has been deleted, and is made again.
                 Err(damage @ Error::DamagedIndex(_)) => tracing::warn!("{damage}"),
                 opened => return opened,
@@ -199,19 +203,25 @@ impl Folder {
         }
     }
 
-    fn try_open(files: &Files, owner: Owner, disk_bytes: u64) -> Result<(Self, Backlog), Error> {
+    fn try_open(
+        files: &Files,
+        owner: Owner,
+        stated: &Stated,
+        disk_bytes: u64,
+    ) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
         let first_pending = backlog.requests.first().map_or(Number::MAX, |(number, _)| *number);
         let unsettled = backlog.signings.iter().filter(|it| it.numbers.start >= first_pending);
         let unsettled = Vec::from_iter(unsettled.map(|it| it.header));
-        let history = History::open(files, owner, journal.clock(), run_bytes, &unsettled)?;
+        let history = History::open(files, owner, stated, journal.clock(), run_bytes, &unsettled)?;
         let (former_acks, files) = (FormerAcks::open(files)?, files.clone());
         let (reserved, lacked_bytes, ack_bytes, usage, taken_writes) = Default::default();
         let mut folder = Self {
             files,
             owner,
+            stated: stated.clone(),
             disk_bytes,
             journal,
             history,
@@ -256,6 +266,12 @@ impl Folder {
         let Usage { bytes, earlier_bytes, free_bytes, .. } = self.usage;
         let capacity = (bytes + earlier_bytes).saturating_add(free_bytes);
         self.history.as_ref().map(|it| it.reach(now, capacity - capacity / MARGIN))
+    }
+
+    /// Notes what the charters say of its account's retention, once there is a new one.
+    pub fn follow_charters(&mut self, stated: &Stated) {
+        self.stated = stated.clone();
+        self.history.iter_mut().for_each(|it| it.index.repeats.stated = stated.clone());
     }
 
     /// What has become of `key` up to the tip.
@@ -315,12 +331,12 @@ impl Folder {
 
     /// Begins the history of an empty folder.
     pub fn begin(&mut self, now: Duration, tip: Tip) -> Result<(), Error> {
-        self.history = Some(History::begin(&self.files, self.owner, now, tip)?);
+        self.history = Some(History::begin(&self.files, self.owner, &self.stated, now, tip)?);
         Ok(())
     }
 
-    /// Adds the next batch of the chain, and returns its keys with their records. If a thief has repeated a key,
-    /// the earlier record holds instead.
+    /// Adds the next batch of the chain, and returns its keys with their records. If a key is repeated,
+    /// its earlier record may hold instead.
     pub fn push(&mut self, now: Duration, mut link: Link) -> Result<Vec<(KeyHash, Record)>, Error> {
         self.former_acks.restore(&mut link.proof)?;
         let segment_bytes = self.segment_bytes();

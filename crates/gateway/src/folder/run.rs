@@ -110,18 +110,19 @@ impl Run {
         Ok(Self { head, filter })
     }
 
-    /// The first record of `key` in a segment from `floor` on.
-    pub fn get(&self, files: &Files, key: KeyHash, floor: u32) -> Result<Option<Record>, Error> {
+    /// The records of `key` in the segments from `floor` on, oldest first.
+    pub fn get(&self, files: &Files, key: KeyHash, floor: u32) -> Result<Vec<Record>, Error> {
+        let mut records = Vec::new();
         for number in self.filter.candidates(key) {
             let page = self.head.first_entry_page() + number / PAGE_ENTRIES;
             let page = self.head.read_pages(files, page..page + 1)?;
             let (found, record) =
                 decode_entry(&page.as_chunks().0[(number % PAGE_ENTRIES) as usize]);
             if found == key && record.place.0 >= floor {
-                return Ok(Some(record));
+                records.push(record);
             }
         }
-        Ok(None)
+        Ok(records)
     }
 }
 

@@ -127,7 +127,9 @@ fn damaged_evidence_is_withheld_and_costs_no_other_key_its_own() {
 #[test]
 fn the_folder_of_another_cluster_or_account_is_refused_unchanged_also_without_its_label() {
     let (disk, _) = used();
-    let open = |owner, limits: Limits| Folder::open(disk.clone(), owner, limits.disk_bytes).err();
+    let open = |owner, limits: Limits| {
+        Folder::open(disk.clone(), owner, &limits.stated(), limits.disk_bytes).err()
+    };
     for _ in 0..2 {
         let before = disk.files();
         let other = open(Owner { cluster: Digest::ZERO, ..owner() }, SMALL);

@@ -38,6 +38,12 @@ pub struct Limits {
     pub keep: Duration,
 }
 
+impl Limits {
+    pub fn stated(self) -> Stated {
+        Stated(vec![(Slot(0), self.keep)])
+    }
+}
+
 static CLUSTER: LazyLock<Arc<Committee>> = LazyLock::new(|| {
     let keys = (0..)
         .zip(&KEYS)
@@ -168,6 +174,20 @@ impl Log {
         (!is_writer).then_some(0..0).into_iter().chain([keys]).map(link).collect()
     }
 
+    /// Pays `keys` again with other data, in the writer's term. They count there from now on if that `holds`.
+    pub fn repeat(&mut self, keys: Range<u32>, holds: bool) {
+        let counting = Counting::of(&**CLUSTER);
+        let last = CountedBatch::of(&self.chain.last().unwrap().0).unwrap();
+        let (part, after) = (last.header.part, last.after(&**CLUSTER));
+        let height = part.context.unwrap().height + 1;
+        let placement = Placement { height, ..Placement::takeover(part.term.counter, after) };
+        let batch = Batch::of(keys.clone().map(|it| request(it, 77).envelope().bytes().clone()));
+        let first = Vec::from_iter(keys.filter_map(|it| self.positions.remove_entry(&it)));
+        let signer = PayerSigner::new(&counting, &KEYS[0]).unwrap();
+        assert!(self.order(&signer.sign(&counting, placement, &batch.unwrap())).before.is_some());
+        self.positions.extend(first.into_iter().filter(|_| !holds));
+    }
+
     fn answer(&mut self, question: Question) -> Answer {
         let at = |slot| self.chain[self.chain.partition_point(|it| it.0.slot < slot)].clone();
         match question {
@@ -210,17 +230,15 @@ impl Gateway {
     }
 
     pub fn open_with_key(disk: &Arc<MemoryDisk>, limits: Limits, key: u16) -> Result<Self, Error> {
-        let (folder, backlog) = Folder::open(disk.clone(), owner(), limits.disk_bytes)?;
+        let (folder, backlog) =
+            Folder::open(disk.clone(), owner(), &limits.stated(), limits.disk_bytes)?;
         let now = Duration::ZERO;
         let config = Config {
             cluster: CLUSTER.clone(),
             signer: PayerSigner::new(&Counting::of(&**CLUSTER), &KEYS[usize::from(key)]).unwrap(),
             view_keys: Arc::new(tidelog_core::ViewKeyring::new(CLUSTER.id(), [])),
             validators: vec![ValidatorId(0)],
-            retention: Retention {
-                stated: Stated(vec![(Slot(0), limits.keep)]),
-                ..Retention::default()
-            },
+            retention: Retention { stated: limits.stated(), ..Retention::default() },
             deadline: None,
             seed: Digest::of(&disk.changes().to_be_bytes()),
         };

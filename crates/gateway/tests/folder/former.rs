@@ -64,7 +64,7 @@ fn unpack(release: &str) -> (tempfile::TempDir, Arc<FolderDisk>, Owner) {
     tar.args(["--no-same-owner", "-xzf", &archive, "-C"]).arg(path.path());
     assert!(tar.status().unwrap().success());
     let disk = Arc::new(FolderDisk::open(path.path()).unwrap());
-    let refusal = Folder::open(disk.clone(), owner(), 8_000_000).err();
+    let refusal = Folder::open(disk.clone(), owner(), &SMALL.stated(), 8_000_000).err();
     let Some(Error::OtherCluster { found, .. }) = refusal else { panic!("it opens") };
     (path, disk, Owner { cluster: found, ..owner() })
 }
@@ -85,7 +85,8 @@ fn a_folder_of_fb3491b7_opens_with_its_pending_list_and_cancellations() {
     let (_path, disk, owner) = unpack("fb3491b7");
     for format_before in [2, 3] {
         assert_eq!(disk.read("label", HEAD, 1).unwrap(), [format_before]);
-        let (folder, mut backlog) = Folder::open(disk.clone(), owner, 8_000_000).unwrap();
+        let (folder, mut backlog) =
+            Folder::open(disk.clone(), owner, &SMALL.stated(), 8_000_000).unwrap();
         assert!(folder.get(KeyHash::of(b"first")).unwrap().is_some());
         let keys = |it: &Backlog| Vec::from_iter(it.requests.iter().map(|it| it.1.key()));
         let line = |line| KeyHash::of(format!("payroll1-{line}").as_bytes());
@@ -102,7 +103,8 @@ fn a_folder_of_c7995528_opens_whole_with_the_time_for_which_it_has_run() {
     let (_path, disk, owner) = unpack("c7995528");
     for format_before in [1, 3] {
         assert_eq!(disk.read("label", HEAD, 1).unwrap(), [format_before]);
-        let (folder, backlog) = Folder::open(disk.clone(), owner, 8_000_000).unwrap();
+        let (folder, backlog) =
+            Folder::open(disk.clone(), owner, &SMALL.stated(), 8_000_000).unwrap();
         assert!((0..10).all(|key| folder.get(hash(key)).unwrap().is_some()));
         let preceding = folder.reach(backlog.running_time).unwrap().preceding;
         let Preceding::Aged(age) = preceding else { panic!("{preceding:?}") };

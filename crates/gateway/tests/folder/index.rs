@@ -24,7 +24,7 @@ struct Filler {
 
 impl Filler {
     fn open(disk: Arc<dyn Disk>, disk_bytes: u64) -> Self {
-        let (mut folder, _) = Folder::open(disk, owner(), disk_bytes).unwrap();
+        let (mut folder, _) = Folder::open(disk, owner(), &SMALL.stated(), disk_bytes).unwrap();
         if folder.tip().is_none() {
             folder.begin(Duration::ZERO, Tip::FIRST).unwrap();
         }

@@ -8,4 +8,5 @@ mod fixture;
 mod former;
 mod index;
 mod lists;
+mod repeats;
 mod room;
