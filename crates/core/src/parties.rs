@@ -138,6 +138,8 @@ pub struct Parties {
     list: Arc<List>,
     /// Every pattern, by its stem.
     owned: Arc<BTreeMap<Vec<u8>, Owned>>,
+    /// Whether any party is struck off. If none is, no payment needs to be checked for that.
+    has_struck_off: bool,
 }
 
 impl Parties {
@@ -215,6 +217,11 @@ impl Parties {
         self.owned_at(topic).map(|it| &self.list.parties[it.party])
     }
 
+    /// The party that owns `topic`, if that is struck off.
+    pub fn struck_off_owner(&self, topic: &[u8]) -> Option<&Party> {
+        self.has_struck_off.then(|| self.owner(topic))?.filter(|it| it.is_struck_off())
+    }
+
     /// To whom a payment of `payer` with these `topics` is sealed: their distinct owners in that
     /// order, or the payer alone if none has an owner.
     pub fn readers<'a, 't>(
@@ -287,7 +294,8 @@ impl TryFrom<List> for Parties {
             let (stem, is_prefix) = stem(pattern);
             (stem.to_vec(), Owned { is_prefix, party: *party })
         });
-        Ok(Self { owned: Arc::new(owned.collect()), list: Arc::new(list) })
+        let has_struck_off = list.parties.iter().any(Party::is_struck_off);
+        Ok(Self { owned: Arc::new(owned.collect()), list: Arc::new(list), has_struck_off })
     }
 }
 

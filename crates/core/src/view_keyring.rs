@@ -28,6 +28,9 @@ pub enum SealError {
     /// The charter refuses topics that have no owner, and this is one.
     #[error("no party owns the topic {0:?}, and the charter refuses such topics")]
     Unowned(String),
+    /// One of its topics is owned by this party, which nobody can read for any more.
+    #[error("a charter has struck off the party {0}, so nobody could read what is paid to it")]
+    StruckOff(String),
     /// It might not fit a transaction.
     #[error(
         "a sealed payment may have {most} bytes with its key and topics, and this has {0}",
@@ -41,6 +44,9 @@ impl SealError {
     pub fn check(parties: &Parties, envelope: &Envelope) -> Result<(), Self> {
         if envelope.bytes().len() > Sealed::MAX_ENVELOPE_BYTES {
             return Err(Self::Size(envelope.bytes().len()));
+        }
+        if let Some(party) = envelope.topics().find_map(|it| parties.struck_off_owner(it)) {
+            return Err(Self::StruckOff(party.name.clone()));
         }
         let is_refused = |it: &&[u8]| parties.refuses_other_topics() && parties.owner(it).is_none();
         let refused = envelope.topics().find(is_refused);

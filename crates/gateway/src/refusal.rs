@@ -285,6 +285,7 @@ impl From<SealError> for Refusal {
         match error {
             SealError::Size(_) => Self::TooLargeToSeal,
             SealError::Unowned(_) => Self::Invalid(format!("{error}; name the payee with `to`")),
+            SealError::StruckOff(_) => Self::Invalid(error.to_string()),
             SealError::NoParty(_) | SealError::LacksKey { .. } => {
                 Self::LacksViewKey(error.to_string())
             }

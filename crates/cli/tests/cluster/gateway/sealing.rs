@@ -109,6 +109,21 @@ async fn an_answer_names_its_readers_and_a_retry_gets_it_whatever_a_later_charte
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_party_that_is_struck_off_is_paid_nothing_new_and_a_retry_keeps_its_answer() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    cluster.change_charter(&new_key(&cluster, "bob", "bob").each_ref().map(String::as_str));
+    let paid = app.pay("paid", "?to=bob", "10").await;
+    cluster.change_charter(&["--strike-key", "bob=all"]);
+    app.until_metric("epoch", 2).await;
+    for query in ["?to=bob", "?to=payer-1&topic=bob/7"] {
+        let (status, why) = insist(app.post("new", query, "10")).await;
+        assert!(status == 400 && why.to_string().contains("struck off"), "{status}: {why}");
+    }
+    assert_eq!(app.pay("paid", "?to=bob", "10").await, paid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn each_key_counts_once_while_view_keys_rotate_under_load_and_no_gateway_restarts() {
     let cluster = Cluster::running(4);
     let (gateway, app) = start(&cluster, &[]);
