@@ -10,7 +10,9 @@ use tidelog_core::Slot;
 
 use crate::{
     Archive, Disk, Opening, Result, ShardStore,
+    archive::catalogue,
     disk::{Files, ScratchDisk},
+    losses, owner,
 };
 
 /// How many slots are listed at a time.
@@ -38,6 +40,7 @@ pub fn fsck_shard(
 ) -> Result<ShardInspection> {
     let (me, sizes) = (opening.settings.me, opening.sizes.clone());
     let disk = if forgets { disk } else { Arc::new(ScratchDisk::over(disk)) };
+    let missing = missing_files(&Files::new(disk.clone()))?;
     let store = ShardStore::open(disk.clone(), archive, opening)?;
     let (mut report, mut next) = (ShardInspection::default(), Slot(0));
     while let leaves @ [.., last] = &store.leaves(next..Slot(u64::MAX), LISTED_SLOTS)?[..] {
@@ -57,6 +60,7 @@ pub fn fsck_shard(
         // No object is ever deleted, so such a pack would fail every check to come.
         report.damaged_files.retain(|file| !store.has_given_up(file));
     }
+    report.damaged_files.extend(missing);
     if forgets {
         // This saves the catalogue without the packs that have failed.
         store.maintain()?;
@@ -67,4 +71,16 @@ pub fn fsck_shard(
         }
     }
     Ok(report)
+}
+
+/// The files that a shard writes before its first segment, and that are gone. An opening would take
+/// it for a new shard, and write them anew.
+fn missing_files(files: &Files) -> Result<Vec<String>> {
+    let mut missing = Vec::new();
+    if !files.list("slots")?.is_empty() {
+        for path in [owner::PATH, losses::PATH, catalogue::ROOT] {
+            missing.extend(files.read_whole(path)?.is_none().then(|| path.to_owned()));
+        }
+    }
+    Ok(missing)
 }

@@ -12,7 +12,9 @@ way to skip a recovery, and with it the log forked.
 validators back first, and what an operator must know before vouching.
 
 **What is left.** A false `--moved` still forks the log, and
-[no rule can check it](../../decisions/recovery/one-witness-at-a-time.md#why-no-rule-can-do-more).
+[no rule can check it](../../decisions/recovery/one-witness-at-a-time.md#why-no-rule-can-do-more). A vouched disk could wait
+for all n − 1 peers, as a first start does. That stops the fork when nobody lies, but the command exists for the day on which
+over f witnesses are lost, and one dead validator would then end the cluster.
 
 **Cost.** None.
 

@@ -296,3 +296,25 @@ fn damage_that_is_found_while_the_disk_takes_no_write_is_remembered_by_the_witne
         assert!(!start(&history).0.health().is_searching, "it searches at every start");
     }
 }
+
+/// The validator sees just what it would if the backup were its newest disk.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_beside_an_emptied_witness_is_not_trusted_whatever_its_operator_says() {
+    let mut history = History::new(0);
+    let backup = history.disk.snapshot();
+    history.run(None);
+    history.places.lock().objects[0].clear();
+    history.gate().appoint(Appointment::Gone(site(0))).unwrap();
+    let archive = Arc::new(FolderArchive::new(backup.files.clone()));
+    let (store, _) = Store::open(backup.files, archive, settings()).unwrap();
+    assert!(history.gate().consult(&store).unwrap().is_lost);
+
+    let (last, mut commit) = (*backup.counters.last().unwrap(), Commit::default());
+    commit.bind();
+    history.gate().take_word(&store, last, &mut commit).unwrap();
+    store.commit(&commit).unwrap();
+    let testimony = history.gate().consult(&store).unwrap();
+    let is_exposed = testimony.is_lost || testimony.stamps.iter().any(|it| it.counter > last);
+    assert!(is_exposed, "known issue: a false word makes it trust a disk that lacks a vote");
+}

@@ -82,6 +82,7 @@ impl ShardStore {
         losses.learn_sizes(&sizes);
         let own_frames = own_frames(settings, Arc::default(), losses.clone());
         let packs = Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?;
+        packs.catalogue.save()?;
         let (local, remote) = (Local::open(&files, &settings)?, Remote::new(packs, key));
         let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());
         Ok(Self {

@@ -306,3 +306,21 @@ fn a_shard_refuses_the_folder_of_another_node_and_settings_without_a_key() {
     machine.settings = Settings { archive_key: None, ..shard_settings() };
     assert!(matches!(try_open(&machine), Err(Error::NoArchiveKey)));
 }
+
+#[test]
+fn the_check_of_a_shard_names_a_small_file_that_is_gone() {
+    let damaged = |machine: &Machine| {
+        let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
+        let opening = (machine.settings.into(), false);
+        tidelog_store::fsck_shard(disk, archive, opening, |_, _| ()).unwrap().damaged_files
+    };
+    let sound = machine();
+    assert_eq!(damaged(&sound), [""; 0]);
+    open(&sound).put(0, &scattered(3)).unwrap();
+    assert_eq!(damaged(&sound), [""; 0]);
+    for path in ["owner", "losses/list", "catalogue/root"] {
+        let machine = sound.snapshot();
+        machine.disk.remove(path).unwrap();
+        assert_eq!(damaged(&machine), [path]);
+    }
+}
