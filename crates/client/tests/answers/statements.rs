@@ -72,9 +72,9 @@ async fn a_statement_reads_whole_slots_in_place_of_a_signer_that_is_down_or_sile
 
 #[tokio::test]
 async fn a_statement_that_is_dropped_after_any_number_of_polls_loses_nothing() {
-    // It waits for the signers after each page, and for the batch whose root is falsely signed.
+    // It waits to compare each page with whole slots, and for the batch whose root is falsely signed.
     let log = three_payments(Some(2));
-    let (client, _) = payee(&log, [(); 3].map(|()| paged(&truth(&log))));
+    let (client, _) = payee(&log, [paged(&truth(&log)), paged(&truth(&log)), dead()]);
     for polls in 0.. {
         let mut writer = client.statement(TOPIC.into(), time_of(1)..time_of(3)).await.unwrap();
         let write = async { while writer.next().await.unwrap().is_some() {} };
