@@ -247,3 +247,13 @@ def test_a_gateway_gives_and_verifies_receipts_and_statements(local):
     assert (payment["key"], verdict["payments"]) == ("invoice-1", 1)
     assert [it.key for it in gateway.read("oldest", payer="payer-0", current=True)] == ["invoice-1"]
     assert [*gateway.read(payer="payer-1", current=True), *gateway.read("latest")] == []
+
+
+@pytest.mark.parametrize("header", [b"", b"Tidelog-Exposed: true\r\n"])
+def test_an_answer_says_whether_its_payment_is_exposed_and_is_equal_either_way(header):
+    head = b"HTTP/1.1 200 OK\r\nTidelog-Key: k\r\n" + header + b"\r\n"
+    body = b'{"state": "saved", "slot": 1, "index": 0, "receipt": {}}'
+    with http_port(lambda _: [head, body]) as address:
+        paid, status = Gateway(address).pay("k", b"1"), Gateway(address).status("k")
+    assert paid.exposed == status.exposed == bool(header)
+    assert status == Status("saved", 1, 0, {})

@@ -34,5 +34,16 @@ An HTTP request says only where it begins. After a refutation at slot S, a reque
 
 An application that ignores `discarded` recovers as soon as one page takes it past that range. gRPC needs no such field, since one stream does that. Topics are not told apart, since the false root covers them all.
 
+## What it cost
+Seconds to read 100,600 payments of 200 bytes from three mirrors, as the median and range of five alternating runs. These were development builds on a machine with twice as much load as cores, so they show only that no path has become much slower.
+
+| reader | before | after |
+| --- | --- | --- |
+| `tidelog read --topic` | 1.05 (0.89 to 1.19) | 1.05 (0.82 to 1.18) |
+| Python's `Client.entries` | 1.85 (1.58 to 1.97) | 1.91 (1.50 to 1.97) |
+| HTTP, in pages of 1,000 | 2.41 (2.39 to 2.74) | 2.56 (1.96 to 2.75) |
+| only 500 pages of one payment | 0.62 (0.57 to 0.65) | 0.57 (0.46 to 0.67) |
+| the same of foreign payments, which reads the key file for each | 0.51 (0.47 to 0.54) | 0.45 (0.35 to 0.61) |
+
 ## What remains
 The record is in memory. A gateway that restarts between the lie and the late signer tells nobody, and neither does a command that has ended. G14 now says "the same running client or gateway". Storing the claims would need a folder, which a gateway that only reads does not have.

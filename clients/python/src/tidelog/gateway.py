@@ -55,7 +55,8 @@ class Paid:
     """The position of a payment that counts, and the receipt to hand to its payee.
 
     `time` is that of its block, and `not_after` is the deadline that it has kept, if it had one.
-    If it is sealed, only its payer and the parties in `readers` can read it.
+    If it is sealed, only its payer and the parties in `readers` can read it. If it is `exposed`,
+    its upload had begun before a charter changed the parties, so validators may have seen it as it was then.
     """
 
     slot: int
@@ -64,6 +65,7 @@ class Paid:
     readers: tuple[str, ...] = field(default=(), kw_only=True, compare=False)
     time: datetime | None = field(default=None, kw_only=True, compare=False)
     not_after: datetime | None = field(default=None, kw_only=True, compare=False)
+    exposed: bool = field(default=False, kw_only=True, compare=False)
 
 
 @dataclass(frozen=True)
@@ -71,7 +73,7 @@ class Status:
     """What has become of a payment.
 
     Only a saved one has a position, and only a cancelled one a `reason`. Both have a receipt, whose
-    `time` and `not_after` are as in `Paid`.
+    `time` and `not_after` are as in `Paid`. So is `exposed`.
     """
 
     state: Literal["pending", "saved", "cancelled"]
@@ -81,11 +83,13 @@ class Status:
     reason: Literal["late", "cancellation"] | None = None
     time: datetime | None = field(default=None, kw_only=True, compare=False)
     not_after: datetime | None = field(default=None, kw_only=True, compare=False)
+    exposed: bool = field(default=False, kw_only=True, compare=False)
 
 
 def _status(answer: Any) -> Status:
     slot, index, receipt, reason = map(answer.get, ["slot", "index", "receipt", "reason"])
-    return Status(answer["state"], slot, index, receipt, reason, **times_of(answer))
+    state, exposed = answer["state"], answer.get("exposed", False)
+    return Status(state, slot, index, receipt, reason, exposed=exposed, **times_of(answer))
 
 
 def _path_of(key: str) -> str:
@@ -154,6 +158,7 @@ class Gateway:
                 answer["index"],
                 answer["receipt"],
                 readers=readers,
+                exposed=answer.get("exposed", False),
                 **times_of(answer),
             )
 

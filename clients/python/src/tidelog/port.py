@@ -118,7 +118,10 @@ class Port:
                     )
                 if answer.status == 200:
                     with untrusted():
-                        return read(parse(text))
+                        found = parse(text)
+                        if key is not None and answer.headers.get("Tidelog-Exposed") == "true":
+                            found["exposed"] = True
+                        return read(found)
                 _raise_if_misled(answer, text)
                 refusal = _refusal(answer, text)
                 if not _may_pass(answer):
