@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use bytes::Bytes;
 use tidelog_api::{FoundTime, MAX_SMALL_RESPONSE_BYTES, TimeRequest};
-use tidelog_core::{Block, Committee, Slot, TimeProof, Timestamp};
+use tidelog_core::{Block, Cluster, Committee, Slot, TimeProof, Timestamp};
 use tokio::time::{Instant, sleep};
 
 use crate::audit::Auditor;
@@ -17,12 +17,16 @@ use crate::members::numbered;
 use crate::past::Past;
 use crate::race::first_answer;
 use crate::validators::Validators;
-use crate::{Error, PeriodError};
+use crate::{Error, PeriodError, charters};
 
 /// How soon a read asks again whether the log has got a time, or a later one.
 const PAUSE: Duration = Duration::from_millis(500);
 /// How long a read waits for the log's time to reach one that has passed by the reader's clock.
 const LAG_WAIT: Duration = Duration::from_secs(10);
+
+/// Those nodes take the question for another, so their true answers seem false.
+const EARLIER_RELEASE: &str = "the nodes still run a release before 0.4.0, which this one cannot \
+    ask for a period; use that release, or wait for the cut-over";
 
 /// Where the log's time reaches some time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,7 +105,15 @@ async fn search(
             .map_err(|lie| lie.by(source))
     };
     let plan = || validators.plan_of_read(None, follows);
-    let (earlier, reached) = first_answer(validators, plan, ask).await?;
+    let answer = first_answer(validators, plan, ask).await;
+    if let Err(Error::FalseAnswer { .. } | Error::Unserved(_)) = answer {
+        let has_timestamps = |it: &Cluster| it.charter().terms().protocol.has_timestamps();
+        let present = charters::look_for(validators, false, has_timestamps).await;
+        if present.is_ok_and(|it| !has_timestamps(&it)) {
+            return Err(Error::Setup(EARLIER_RELEASE.into()));
+        }
+    }
+    let (earlier, reached) = answer?;
     let cluster = &validators.epochs.members().cluster;
     let reached = match (earlier.time().filter(|_| earlier.slot_count > 0), reached) {
         (Some(_), Some(block)) => Ok(Reached::At(block.first_slot)),

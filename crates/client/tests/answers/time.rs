@@ -60,6 +60,14 @@ impl Log {
 }
 
 #[tokio::test]
+async fn nodes_of_an_earlier_release_are_named_as_such_and_not_called_liars() {
+    let addresses = vec![Script::Time(Box::default()).serve(); 4];
+    let client = Client::new(COMMITTEE.clone(), addresses, Options::default()).unwrap();
+    let error = client.find_time(at(15)).await.unwrap_err().to_string();
+    assert!(error.contains("a release before 0.4.0"), "{error}");
+}
+
+#[tokio::test]
 async fn a_follower_with_a_period_fails_once_every_source_has_lied() {
     let addresses = vec![Script::Time(Box::default()).serve(); 4];
     let client = Client::new(Log::new().committee, addresses, Options::default()).unwrap();
