@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::{Stream, stream};
 use tidelog_client::{Client, Error, PeriodError, StatementWriter};
 use tidelog_core::{Cluster, Envelope, Position, Receipt, Signers, Timestamp, decode_text};
-use tidelog_verdict::{Judge, Malformed, Surroundings, Terms, Undecided, is_statement, parse};
+use tidelog_verdict::{Judge, Malformed, Surroundings, Terms, Unproven, is_statement, parse};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -152,16 +152,17 @@ impl Surroundings for Proofs {
 }
 
 /// Why a proof gets no verdict. The judge's own remedies name the flags of a command, and are left out.
+/// Only a finding about the proof itself is final.
 fn refusal(error: anyhow::Error) -> Refusal {
     let problem = error.to_string().lines().next().unwrap_or_default().to_owned();
     match error.downcast_ref::<Error>() {
         Some(Error::Forged(_)) => Refusal::Unproven(problem),
         Some(error) => error.clone().into(),
-        None if error.is::<Undecided>() => Refusal::Cluster(problem),
+        None if error.is::<Unproven>() => Refusal::Unproven(problem),
         None if error.is::<Malformed>() => {
             Refusal::Invalid(format!("{problem}; send one receipt or one statement, unchanged"))
         }
-        None => Refusal::Unproven(problem),
+        None => Refusal::Cluster(problem),
     }
 }
 
@@ -192,4 +193,14 @@ async fn send_parts(
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_of_no_known_kind_is_no_verdict() {
+        assert!(matches!(refusal(anyhow::anyhow!("it cannot tell")), Refusal::Cluster(_)));
+    }
 }

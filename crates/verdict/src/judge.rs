@@ -42,7 +42,12 @@ pub struct Terms<'a> {
 #[error("{0}")]
 pub struct Malformed(pub(crate) String);
 
-/// The verdict needs an answer of the validators, and they have given none.
+/// The proof does not show what it claims. No other error says so, but for [`Error::Forged`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unproven(pub(crate) String);
+
+/// The verdict needs what the judge lacks: an answer of the validators, or whose attestations count.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct Undecided(pub(crate) String);

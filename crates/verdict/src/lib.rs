@@ -11,6 +11,6 @@ mod receipt;
 mod statement;
 mod strict_json;
 
-pub use judge::{Judge, Malformed, Surroundings, Terms, Undecided};
+pub use judge::{Judge, Malformed, Surroundings, Terms, Undecided, Unproven};
 pub use statement::is_statement;
 pub use strict_json::parse;

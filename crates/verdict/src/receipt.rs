@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tidelog_client::{Error, Reason, text};
 use tidelog_core::{Account, Digest, Effect, Envelope, Meaning, Receipt, Timestamp};
 
-use crate::judge::{Doubt, Judge, Malformed, Surroundings, Terms, Undecided};
+use crate::judge::{Doubt, Judge, Malformed, Surroundings, Terms, Undecided, Unproven};
 use crate::lines::{account_name, describe, describe_unsigned, one_word, printable};
 
 impl Terms<'_> {
@@ -62,10 +62,10 @@ impl<S: Surroundings> Judge<'_, S> {
         let id = self.cluster.committee.id();
         let meaning = self.cluster.verify(receipt).and_then(|()| receipt.disclosed(&id)).map_err(
             |error| {
-                anyhow!(
+                Unproven(format!(
                     "{name} does not prove position {position}: {error}\n\
                  remedy: if {file} is the right cluster, do not count this transaction as saved"
-                )
+                ))
             },
         )?;
         let Meaning::Sealed(account, sealed, effect) = receipt.meaning()? else {
@@ -75,15 +75,15 @@ impl<S: Surroundings> Judge<'_, S> {
         match opened.map_err(S::explain)? {
             Ok(opened) => Ok(effect.meaning(account, opened.envelope)),
             Err(Reason::Foreign) if may_stay_sealed || receipt.disclosure.is_some() => Ok(meaning),
-            Err(Reason::Foreign) => bail!(
+            Err(Reason::Foreign) => bail!(Unproven(format!(
                 "sealed: {name} has no disclosure for position {position}, so it proves no payment\n\
                  remedy: get the receipt from its payer or payee, name their view.keys with --view-keys, \
                  or add --sealed to see who has signed it"
-            ),
-            Err(Reason::Broken) => bail!(
+            ))),
+            Err(Reason::Broken) => bail!(Unproven(format!(
                 "broken: the payment at {position} does not open with these view keys, though it is for their party\n\
                  remedy: do not count it as paid, and tell its payer"
-            ),
+            ))),
         }
     }
 
@@ -164,8 +164,10 @@ impl<S: Surroundings> Judge<'_, S> {
             Meaning::Unsigned(payment) => {
                 ensure!(
                     payment.validity().contains(slot),
-                    "{name} proves a copy of a payment at {position}, where it is not valid and does not count\n\
+                    Unproven(format!(
+                        "{name} proves a copy of a payment at {position}, where it is not valid and does not count\n\
                      remedy: do not take it as paid without the receipt of a valid copy"
+                    ))
                 );
                 describe_unsigned(&payment, &mut object);
                 // It can have receipts at several positions, so its holder must go by the id.

@@ -1,6 +1,6 @@
 //! Judging a statement (rule X20).
 
-use std::io::{BufRead, Read, Write};
+use std::io::{BufRead, ErrorKind, Read, Write};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use serde_json::json;
@@ -10,7 +10,7 @@ use tidelog_core::{
     StatementChecker, StatementError, StatementLine, Timestamp, codec, decode_text,
 };
 
-use crate::judge::{Doubt, Judge, Malformed, Surroundings, Terms};
+use crate::judge::{Doubt, Judge, Malformed, Surroundings, Terms, Undecided, Unproven};
 use crate::lines::{one_word, print_entry, printable};
 use crate::strict_json::parse;
 
@@ -28,17 +28,21 @@ impl<S: Surroundings> Judge<'_, S> {
     pub async fn statement(&mut self, mut text: impl BufRead, mut out: impl Write) -> Result<()> {
         let Terms { name, view_keys, may_stay_sealed, json, .. } = self.terms;
         let unproven = |error: StatementError| {
+            let signers =
+                "name the --signers that you rely on, and have the statement made with the same";
             let remedy = match error {
-                StatementError::NoSigners
-                | StatementError::Unattested(_)
-                | StatementError::Signers(_) => {
-                    "name the --signers that you rely on, and have the statement made with the same"
+                StatementError::NoSigners | StatementError::Signers(_) => {
+                    let doubt = format!("{name} cannot be judged: {error}\nremedy: {signers}");
+                    return anyhow!(Undecided(doubt));
                 }
+                StatementError::Unattested(_) => signers,
                 _ => {
                     "if --cluster is the right cluster's file, do not rely on this statement, and ask for a new one"
                 }
             };
-            anyhow!("{name} is not a true and complete statement: {error}\nremedy: {remedy}")
+            anyhow!(Unproven(format!(
+                "{name} is not a true and complete statement: {error}\nremedy: {remedy}"
+            )))
         };
         let Some(StatementLine::Statement(heading)) = next_line(name, &mut text)? else {
             return Err(unproven(StatementError::Misplaced));
@@ -72,11 +76,13 @@ impl<S: Surroundings> Judge<'_, S> {
                     (None | Some((_, Err(Reason::Foreign))), Some(envelope)) => {
                         Origin::Payer { name, account, envelope, disclosure }
                     }
-                    (Some((_, Err(Reason::Foreign))), None) if !may_stay_sealed => bail!(
-                        "sealed: the statement does not disclose the payment at {position}, so it may hide one\n\
+                    (Some((_, Err(Reason::Foreign))), None) if !may_stay_sealed => {
+                        bail!(Unproven(format!(
+                            "sealed: the statement does not disclose the payment at {position}, so it may hide one\n\
                      remedy: have the topic's owner make the statement, name its view.keys with \
                      --view-keys, or add --sealed to go on without that payment's contents"
-                    ),
+                        )))
+                    }
                     (Some((sealed, Err(reason))), _) => {
                         Origin::Unreadable { name, account, sealed, reason }
                     }
@@ -95,8 +101,10 @@ impl<S: Surroundings> Judge<'_, S> {
             let read = self.read_again(chosen, &heading).await;
             ensure!(
                 read.map_err(|error| self.unconfirmed(doubt, &error))? == stated,
-                "the log has other payments in that period, so {name} is forged\n\
+                Unproven(format!(
+                    "the log has other payments in that period, so {name} is forged\n\
              remedy: do not count any of its payments; retired keys have leaked"
+                ))
             );
         }
         let Heading { topic, since, until, .. } = heading;
@@ -172,10 +180,12 @@ fn next_line(name: &str, text: &mut impl BufRead) -> Result<Option<StatementLine
     let mut line = String::new();
     while line.trim_ascii().is_empty() {
         line.clear();
-        let length = text
-            .take(StatementLine::MAX_BYTES as u64 + 1)
-            .read_line(&mut line)
-            .map_err(|it| malformed(&it))?;
+        let length = text.take(StatementLine::MAX_BYTES as u64 + 1).read_line(&mut line).map_err(
+            |error| match error.kind() {
+                ErrorKind::InvalidData => malformed(&error),
+                _ => anyhow!("cannot read {name}: {error}\nremedy: mend that, and verify it again"),
+            },
+        )?;
         ensure!(length <= StatementLine::MAX_BYTES, malformed(&"a line has more than 64 MiB"));
         if length == 0 {
             return Ok(None);

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from typing import Any
 
-from .errors import Unproven, harmless
+from .errors import UnknownPayer, Unproven, harmless
 from .hashing import ZERO
 
 Json = dict[str, Any]
@@ -26,10 +26,13 @@ FREE_COST = 1 << 20
 
 @contextmanager
 def untrusted() -> Iterator[None]:
-    """While this lasts, JSON of the wrong shape is one more way of proving nothing."""
+    """While this lasts, JSON of the wrong shape is one more way of proving nothing.
+
+    What the verifier lacks or cannot read says nothing about the proof, and keeps its own error.
+    """
     try:
         yield
-    except Unproven:
+    except (Unproven, UnknownPayer, OSError):
         raise
     except Exception as error:
         raise Unproven(f"it is malformed: {harmless(repr(error))}") from error
