@@ -64,12 +64,12 @@ def read_at_gateway(world, name: str, topic: str | None, since: int, until: int)
     return False
 
 
-def make_statement(world, dice, *period, flags=(), cluster_file=None) -> bool:
+def make_statement(world, dice, *period, flags=()) -> bool:
     """Both verifiers must pass it. They also get bent ones, and the judge gets all that they pass.
 
-    They have the founding file, unless they are given another.
+    They have only the founding file.
     """
-    verify = partial(_verify, world, cluster_file or world.founding_file)
+    verify = partial(_verify, world, world.founding_file)
     if not (lines := _command(world, "statement", *period, *flags)):
         return False
     passes = verify("a statement", lines)

@@ -37,7 +37,6 @@ def offline(world):
 
     first = present()
     mirroring.found(world, SMALL, dict.fromkeys(SHARDS, KEEPER), give_bucket)
-    with_mirrors = shutil.copy(world.cluster, world.root / "with-mirrors.toml")
     start_load(world, rate=200)
     world.go(Shards(world, KEEPER).upset, [*PASSING_FAULTS, Shards.wipe], (3, 10))
     world.go(Mirror(world, KEEPER).upset, [Mirror.kill, Mirror.wipe, Mirror.put_back], (8, 20))
@@ -56,10 +55,8 @@ def offline(world):
     assert world.wait("N68", "the bucket to prove the whole log", is_complete, COMPLETE_WITHIN)
     world.kill(*world.nodes, *world.mirrors, *world.shards)
     _expect_all_to_work(world, log, first, end)
-    # KNOWN-ISSUES.md says why a statement that spans the first handover needs the mirrors' tables.
-    for since, file in (first, with_mirrors), (handed_over, world.founding_file):
-        terms = {"flags": FLAGS, "cluster_file": file}
-        is_made = periods.make_statement(world, world.random, "a", since, end, **terms)
+    for since in first, handed_over:
+        is_made = periods.make_statement(world, world.random, "a", since, end, flags=FLAGS)
         world.expect("N68", "an offline statement is made", is_made, True)
     _harm_copies(world, bucket, first, end)
 

@@ -2,7 +2,10 @@
 
 import json
 import pickle
+from dataclasses import replace
 from datetime import datetime, timedelta
+from errno import EIO
+from io import TextIOWrapper
 from itertools import accumulate
 from pathlib import Path
 from typing import Any
@@ -10,7 +13,16 @@ from typing import Any
 import pytest
 from ports import OK, http_port
 
-from tidelog import Cluster, Counted, Gateway, Unproven, verify_payment, verify_statement
+from tidelog import (
+    Cluster,
+    Counted,
+    Gateway,
+    RetiredKeys,
+    UnknownPayer,
+    Unproven,
+    verify_payment,
+    verify_statement,
+)
 from tidelog.order import block_hash
 from tidelog.port import MOST_ANSWER_BYTES
 from tidelog.statements import is_whole
@@ -35,7 +47,12 @@ def test_each_statement_gets_its_published_verdict(tmp_path: Path, name: str) ->
             verify_statement(*files(tmp_path, name))
         assert "malformed" not in str(refusal.value)
     else:
-        assert verify_statement(*files(tmp_path, name), payments.append).payments == len(keys)
+        cluster, path = files(tmp_path, name)
+        if CASES[name].get("retired_signer"):
+            with pytest.raises(RetiredKeys):
+                verify_statement(cluster, path)
+            cluster = cluster.accepting_retired_keys()
+        assert verify_statement(cluster, path, payments.append).payments == len(keys)
         assert [it.key for it in payments] == keys
 
 
@@ -75,6 +92,30 @@ def test_odd_forms_that_tidelog_verify_refuses_are_refused(tmp_path: Path) -> No
         path.write_text(odd)
         with pytest.raises(Unproven, match=r"does not begin|id is out of range"):
             verify_statement(cluster, path)
+
+
+def test_a_payer_that_the_cluster_file_lacks_is_no_verdict(tmp_path: Path) -> None:
+    cluster, path = files(tmp_path, "three pages")
+    with pytest.raises(UnknownPayer, match="current file"):
+        verify_statement(replace(cluster, payers={}), path)
+
+
+@pytest.mark.parametrize("sound_lines", range(4))
+def test_a_disk_that_fails_at_any_line_is_no_verdict(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, sound_lines: int
+) -> None:
+    class Failing(TextIOWrapper):
+        left = sound_lines
+
+        def readline(self, size: int = -1, /) -> str:  # type: ignore[override]
+            if not self.left:
+                raise OSError(EIO, "the disk fails")
+            self.left -= 1
+            return super().readline(size)
+
+    monkeypatch.setattr("tidelog.statements.TextIOWrapper", Failing)
+    with pytest.raises(OSError, match="the disk fails"):
+        verify_statement(*files(tmp_path, "three pages"))
 
 
 def test_a_verifier_can_choose_whose_attestations_count(tmp_path: Path) -> None:

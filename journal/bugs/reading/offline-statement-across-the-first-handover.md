@@ -1,23 +1,13 @@
-# A statement that is made offline cannot name the founders' mirrors across the first handover (open)
+# A true offline statement across the first handover was rejected
 
-## How it showed
+**Found by** the first run of the promise case `offline`. G17 and that case were then eased, and the bug was left open. An independent test of the record, run by a model, showed it again.
 
-The first run of the promise case `offline`. It made a statement of the whole log from a copy of a mirror's bucket, and verified that with the file of the founding, which lists no mirrors.
-Rust and Python both refused it: "it rests on attestations, and the cluster does not say how many mirrors must agree". No false statement passes.
+**How it showed.** A statement of the whole log was made from a copy of a mirror's bucket, and verified with the file of the founding, which lists no mirrors. Rust and Python both refused it: "it rests on attestations, and the cluster does not say how many mirrors must agree". The tests of offline reads had missed this because `tidelog dev` writes the mirrors into the founders' file.
 
-## Cause
+**Cause.** No charter lists the mirrors of epoch 0. So a statement with pages of that epoch carries the founders' signatures on their list, from a time no earlier than the end of its period (rule X20). Online, nodes sign old blocks again with the keys of the present epoch. An archive keeps the acks of epoch 0, and no founder signs the list once that epoch is over. So no list exists for a period that ends after the first handover, or after the last upload before it.
 
-No charter lists the mirrors of epoch 0. So a statement with pages of that epoch carries the founders' signatures on their list, from a time no earlier than the end of its period (rule X20).
-Online, nodes sign old blocks again with the keys of the present epoch, so a statement that is made after a handover needs no such list. An archive keeps the acks of epoch 0, and no founder signs the list once that epoch is over.
-So no list exists for a period that ends after the first handover, or after the last upload before it.
+**Fix.** [The first charter's mirrors count in epoch 0 too](../../decisions/reading/mirrors-across-the-first-handover.md). Where that charter has replaced too many of them, an earlier list names the signers, and they count as retired. G17 and the promise case are as they were.
 
-The tests of offline reads missed this because `tidelog dev` writes the mirrors into the founders' file.
+**Cost.** No format changes, and archives and statements of 0.4.0 gain from it as they are. A verifier of 0.4.0 refuses a statement with an early list, which an offline mirror sends only if the first charter has removed a mirror, changed its key or raised `agree`.
 
-## Why it is open
-
-A fix changes what verifiers accept, and so the format of statements. A list could vouch for each block up to its own time, and the mirror could prove the last blocks of epoch 0 again with the next epoch's acks.
-Until then such a statement verifies with a cluster file that has the `[[mirror]]` tables of epoch 0.
-
-## Test
-
-`an_offline_statement_across_the_first_handover_verifies_with_a_file_that_lists_no_mirror` in `crates/cli/tests/cluster/mirrors/offline.rs` is expected to fail.
+**Tests.** `an_offline_statement_across_the_first_handover_verifies_with_a_file_that_lists_no_mirror` was the expected failure. `mirrors_that_the_first_charter_has_removed_count_as_retired_in_an_offline_statement` is new. Ten new cases of `docs/vectors/statements.json` run in both verifiers.

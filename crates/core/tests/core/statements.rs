@@ -9,9 +9,9 @@ use serde_json::{Value, json};
 use tidelog_core::StatementError::*;
 use tidelog_core::{
     Ack, Batch, Body, ChainProof, Charter, Cluster, Digest, FullBlock, HandoverProof, MirrorList,
-    Mirrors, ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof, SlotTime,
-    Statement, StatementError, StatementLine, Terms, Timestamp, TopicIndex, TopicPage, ValidatorId,
-    codec, deal,
+    Mirrors, NodeId, ProofError, Protocol, Rules, Seat, SecretKeys, Slot, SlotKind, SlotProof,
+    SlotTime, Statement, StatementError, StatementLine, Terms, Timestamp, TopicIndex, TopicPage,
+    ValidatorId, codec, deal,
 };
 
 use crate::epochs::{node, sign};
@@ -91,6 +91,30 @@ impl Vectors {
         lines: &[&StatementLine],
         verdict: Verdict,
     ) {
+        assert!(verdict.is_err() || !needs_retired_signer(cluster, lines), "{name}");
+        self.publish(cluster, name, lines, verdict);
+    }
+
+    /// A case that holds only for a verifier that accepts retired keys.
+    fn with_retired_signer(
+        &mut self,
+        cluster: &Cluster,
+        name: &str,
+        lines: &[&StatementLine],
+        verdict: Verdict,
+    ) {
+        assert!(needs_retired_signer(cluster, lines), "{name}");
+        self.publish(cluster, name, lines, verdict);
+        self.cases.last_mut().unwrap()["retired_signer"] = true.into();
+    }
+
+    fn publish(
+        &mut self,
+        cluster: &Cluster,
+        name: &str,
+        lines: &[&StatementLine],
+        verdict: Verdict,
+    ) {
         let found = keys_in(cluster, &Vec::from_iter(lines.iter().copied().cloned()));
         assert_eq!(found.clone().map(|it| it.join(" ")), verdict.map(|it| it.join(" ")), "{name}");
         let lines =
@@ -99,6 +123,13 @@ impl Vectors {
         self.cases
             .push(json!({"name": name, "cluster_file": file, "lines": lines, "keys": found.ok()}));
     }
+}
+
+fn needs_retired_signer(cluster: &Cluster, lines: &[&StatementLine]) -> bool {
+    let StatementLine::Statement(heading) = lines[0].clone() else { unreachable!() };
+    let mut checker = tidelog_core::StatementChecker::new(cluster.clone(), None, heading).unwrap();
+    lines[1..].iter().for_each(|line| drop(checker.take((*line).clone()).unwrap()));
+    checker.retired_signer().is_some()
 }
 
 pub fn edited(line: &StatementLine, edit: impl FnOnce(&mut TopicPage)) -> StatementLine {
@@ -246,6 +277,42 @@ fn with_mirrors(vectors: &mut Vectors) {
     case("times beside a minute", timed(&both, |it| it.minute = Some(at(4))), Err(EarlyMirrors));
 }
 
+/// No founder signs a list of mirrors after the first handover, which here ends the log of `log`.
+fn mirrors_across_the_first_handover(vectors: &mut Vectors) {
+    let log = SignedLog::timed();
+    let (listing, head, mut bare) = (log.cluster(), log.heading(1..4), log.cluster());
+    bare.mirrors = Mirrors::default();
+    let chartering = |ids: &[u16], agree| {
+        let kept = listing.mirrors.iter().filter(|it| ids.contains(&it.node.id.0));
+        let mirrors = Mirrors::new(kept.cloned().collect(), agree).unwrap();
+        let last_node = NodeId(*ids.last().unwrap());
+        let terms = Terms { mirrors, last_node, ..bare.charter().draft_next() };
+        hand_over(&mut bare.clone(), &log.secrets[1..], log.head(), terms)
+    };
+    let (same, fewer, stricter) =
+        (chartering(&[4, 5, 6], 2), chartering(&[5, 6], 2), chartering(&[4, 5, 6], 3));
+    let by = |signers: &[u8]| log.report().attested(5..15, signers);
+    let (both, too_few) = (by(&[4, 5]), || Err(Unattested(Slot(5))));
+    let mut case = |name, lines: &[&_], verdict| {
+        vectors.case(&bare, name, &[&[&head], lines].concat(), verdict)
+    };
+    case("mirrors of the first charter", &[&same, &both], BOTH);
+    case("one mirror of the first charter", &[&same, &by(&[4])], too_few());
+    case("a mirror that the first charter lacks", &[&fewer, &both], too_few());
+    case("fewer mirrors than the first charter needs", &[&stricter, &both], too_few());
+    case("a first charter without `agree`", &[&chartering(&[4, 5], 0), &both], Err(NoSigners));
+
+    let (mut list, time) = (listing.mirrors.list(), Timestamp::from(at(1)));
+    log.acks(list.statement_at(time)).into_iter().for_each(|ack| list.add(time, ack));
+    let early = StatementLine::Mirrors(list);
+    case("an early list that is not needed", &[&fewer, &early, &by(&[4, 5, 6])], BOTH);
+    case("one mirror of an early list", &[&fewer, &early, &by(&[4])], too_few());
+    vectors.case(&listing, "mirrors that only the file has", &[&head, &fewer, &both], BOTH);
+    let lines = [&head, &fewer, &early, &both];
+    vectors.case(&listing, "an early list beside the file's mirrors", &lines, BOTH);
+    vectors.with_retired_signer(&bare, "mirrors that only an early list has", &lines, BOTH);
+}
+
 /// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.
 pub fn hand_over(
     cluster: &mut Cluster,
@@ -352,6 +419,7 @@ fn forged_and_shortened_statements_are_refused_as_published() {
     with_mirrors(&mut vectors);
     across_handovers(&mut vectors);
     after_growing(&mut vectors);
+    mirrors_across_the_first_handover(&mut vectors);
     let (log, mut vectors) = (SignedLog::timed(), json!(vectors));
     let block =
         |it: &FullBlock| json!({"block": it.block, "hash": it.block.hash(), "clocks": it.clocks});
