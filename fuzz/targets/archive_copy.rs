@@ -24,7 +24,7 @@ libfuzzer_sys::fuzz_target!(|value: &[u8]| {
     }
     let copy = ArchiveCopy::new(vec![Place::Bucket(archive)]);
     assert_eq!(copy.span().unwrap(), Slot(0)..Slot(1));
-    copy.handover(0).unwrap();
+    copy.furthest().unwrap();
     copy.entry(Slot(0), Some).unwrap();
     if let Some(proven) = copy.block_of(Slot(0)).unwrap().filter(|it| it.full.is_consistent()) {
         assert!(proven.full.prove(Slot(0), proven.acks).is_some());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use tidelog_core::{Cluster, Slot};
-use tidelog_node::port::offline::{self, History};
+use tidelog_node::port::offline::{self, Archives};
 use tidelog_node::{Hooks, stop_signal};
 use tidelog_store::{BucketArchive, Place};
 
@@ -74,11 +74,11 @@ pub async fn run_offline(Args { archive, cluster, listen, json, daemon, .. }: Ar
             Ok((url, place))
         };
         let places = archive.into_iter().map(place).collect::<Result<_>>()?;
-        anyhow::Ok(History::open(Cluster::load(&cluster)?, places)?)
+        anyhow::Ok(Archives::open(Cluster::load(&cluster)?, places)?)
     };
     let serve = async {
-        let history = tokio::task::spawn_blocking(open).await??;
-        anyhow::Ok(offline::serve(history, listen).await?)
+        let archives = tokio::task::spawn_blocking(open).await??;
+        anyhow::Ok(offline::serve(archives, listen).await?)
     };
     tokio::select! {
         () = stop => Ok(()),

@@ -4,13 +4,13 @@
 //! can check, and need not fit a copy that was made while the mirror ran. Nothing that it returns is
 //! verified.
 
-use std::{fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
+use std::{cmp::Reverse, fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tidelog_core::{Handover, Slot, Timestamp};
+use tidelog_core::{Handover, Slot};
 
 use crate::{
     Archive, LogEntry, Owner, Result,
@@ -75,6 +75,15 @@ impl Place {
     }
 }
 
+impl ProvenBlock {
+    /// Takes what it lacks from the `other` proof of the same block in the same epoch.
+    fn add(&mut self, mut other: Self) {
+        other.attestations.retain(|new| self.attestations.iter().all(|it| it.0 != new.0));
+        self.attestations.extend(other.attestations);
+        self.mirrors = self.mirrors.take().or(other.mirrors);
+    }
+}
+
 /// The frames of a pack by their slots, rising, and its size.
 type Pack = (Vec<(Slot, Frame)>, usize);
 type Listings = LruCache<(usize, Section, u64), Arc<[PackPath]>>;
@@ -87,10 +96,17 @@ pub struct ArchiveCopy {
 }
 
 impl ArchiveCopy {
-    /// Nothing is read yet. What is added to these `places` later may stay unseen.
+    /// Nothing is read yet. What is added to these `places` later may stay unseen
+    /// until [`Self::forget`].
     pub fn new(places: Vec<Place>) -> Self {
         let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
         Self { places, listings: listings.into(), packs: packs.into() }
+    }
+
+    /// Forgets what it has listed and read. A pack too can have been read while it was being copied.
+    pub fn forget(&self) {
+        self.listings.lock().clear();
+        self.packs.lock().clear();
     }
 
     /// From the first slot that has a proof to behind the last that has both a proof and an entry.
@@ -100,20 +116,12 @@ impl ArchiveCopy {
         Ok(proofs.start.max(log.start)..proofs.end.min(log.end))
     }
 
-    /// Where the proofs end, and where the entries of each place do. Each is the slot after the last,
-    /// with the time of that last one if it can be read.
-    pub fn ends(&self) -> Result<Vec<(Slot, Option<Timestamp>)>> {
-        let end = self.span_of(&Section::OF_PROOFS)?.end;
-        let last = self.block_of(end.minus(1))?;
-        let mut ends = vec![(end, last.and_then(|it| it.full.block.time()))];
-        for place in 0..self.places.len() {
-            let newest = self.outermost_listing(place, Section::Log, true)?;
-            if let Some(last) = newest.iter().map(|it| it.name.last).max() {
-                let time = |archived: Archived| archived.leaf().time.get();
-                ends.push((last.next(), self.find_map(Section::Log, last, time)?));
-            }
-        }
-        Ok(ends)
+    /// The slot after the last that any entry, proof or handover here shows the log to have.
+    pub fn furthest(&self) -> Result<Slot> {
+        let newest = self.handover(self.span_of(&[Section::Handovers])?.end.minus(1).0)?;
+        let handed_over = newest.map(|it| it.proof.block.end_slot()).unwrap_or_default();
+        let (proofs, log) = (self.span_of(&Section::OF_PROOFS)?, self.span_of(&[Section::Log])?);
+        Ok(proofs.end.max(log.end).max(handed_over))
     }
 
     fn span_of(&self, sections: &[Section]) -> Result<Range<Slot>> {
@@ -159,25 +167,37 @@ impl ArchiveCopy {
         self.find_map(Section::Handovers, Slot(epoch), Some)
     }
 
-    /// The block that holds `slot`, with enough attestations if any copy has those.
+    /// The block that holds `slot`, with the attestations that all places have for it. A mirror
+    /// has stored only as many as were enough at the time.
     pub fn block_of(&self, slot: Slot) -> Result<Option<ProvenBlock>> {
-        for section in Section::OF_PROOFS {
-            let first = self.find_map(section, slot, |frame| match frame {
-                ProofFrame::First(_) => Some(slot),
-                ProofFrame::Later(first) => Some(first),
-            })?;
-            let holds_it = |frame| match frame {
-                ProofFrame::First(proven) if proven.full.block.contains(slot) => Some(*proven),
-                _ => None,
+        let (mut found, mut failure) = (Vec::<ProvenBlock>::new(), None);
+        let epoch = |it: &ProvenBlock| it.acks.first().map(|ack| ack.epoch);
+        let places = |section| (0..self.places.len()).map(move |place| (section, place));
+        for (section, place) in Section::OF_PROOFS.into_iter().flat_map(places) {
+            let proven = self.block_at(place, section, slot).map_err(|it| failure = Some(it));
+            let Ok(Some(proven)) = proven else { continue };
+            let is_alike = |it: &&mut ProvenBlock| {
+                it.full.block == proven.full.block && epoch(it) == epoch(&proven)
             };
-            if let Some(proven) =
-                first.map(|it| self.find_map(section, it, holds_it)).transpose()?
-                && proven.is_some()
-            {
-                return Ok(proven);
+            match found.iter_mut().find(is_alike) {
+                Some(known) => known.add(proven),
+                None => found.push(proven),
             }
         }
-        Ok(None)
+        let best = found.into_iter().min_by_key(|it| Reverse(it.attestations.len()));
+        best.map_or_else(|| failure.map_or(Ok(None), Err), |it| Ok(Some(it)))
+    }
+
+    fn block_at(&self, place: usize, section: Section, slot: Slot) -> Result<Option<ProvenBlock>> {
+        let first = self.find_at(place, section, slot, |frame| match frame {
+            ProofFrame::First(_) => Some(slot),
+            ProofFrame::Later(first) => Some(first),
+        })?;
+        let holds_it = |frame| match frame {
+            ProofFrame::First(proven) if proven.full.block.contains(slot) => Some(*proven),
+            _ => None,
+        };
+        first.map_or(Ok(None), |first| self.find_at(place, section, first, holds_it))
     }
 
     /// What `accept` makes of the first entry of `slot` of which it makes anything.
@@ -198,15 +218,24 @@ impl ArchiveCopy {
         slot: Slot,
         accept: impl Fn(T) -> Option<U>,
     ) -> Result<Option<U>> {
-        for place in 0..self.places.len() {
-            let listing = self.listing(place, section, slot.0 / FOLDER_SLOTS)?;
-            for path in listing.iter().filter(|it| it.name.slots().contains(&slot.0)) {
-                let (frames, _) = &*self.pack(place, *path)?;
-                let frame = frames.binary_search_by_key(&slot, |it| it.0).ok();
-                let value = frame.and_then(|at| frames[at].1.value::<(Slot, T)>());
-                if let Some(found) = value.and_then(|(_, it)| accept(it)) {
-                    return Ok(Some(found));
-                }
+        let find = |place| self.find_at(place, section, slot, &accept).transpose();
+        (0..self.places.len()).find_map(find).transpose()
+    }
+
+    fn find_at<T: DeserializeOwned, U>(
+        &self,
+        place: usize,
+        section: Section,
+        slot: Slot,
+        accept: impl Fn(T) -> Option<U>,
+    ) -> Result<Option<U>> {
+        let listing = self.listing(place, section, slot.0 / FOLDER_SLOTS)?;
+        for path in listing.iter().filter(|it| it.name.slots().contains(&slot.0)) {
+            let (frames, _) = &*self.pack(place, *path)?;
+            let frame = frames.binary_search_by_key(&slot, |it| it.0).ok();
+            let value = frame.and_then(|at| frames[at].1.value::<(Slot, T)>());
+            if let Some(found) = value.and_then(|(_, it)| accept(it)) {
+                return Ok(Some(found));
             }
         }
         Ok(None)

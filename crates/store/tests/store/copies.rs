@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidelog_core::{NodeId, Peer, Slot};
+use tidelog_core::{Attestation, Digest, NodeId, Peer, Signature, Slot};
 use tidelog_store::{
     ArchiveCopy, Disk, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings, ShardStore,
     Store,
@@ -141,4 +141,21 @@ fn slots_count_as_unproven_until_the_bucket_has_proofs_with_enough_attestations(
         found,
         [Some(5), None, Some(11), Some(30)].map(|it| it.map(|it| history.blocks[it].clone()))
     );
+}
+
+#[test]
+fn a_block_has_the_attestations_of_all_archives_in_any_order() {
+    let history = History::of(1, 300);
+    let word = Attestation { end: Slot(2), topics: Digest::ZERO, signature: Signature([0; 64]) };
+    let machines = [&[4][..], &[4, 5], &[6]].map(|signers| {
+        let (machine, mut blocks) = (mirror(None), proven(&history, 1..2));
+        blocks[0].attestations = signers.iter().map(|id| (NodeId(*id), word)).collect();
+        machine.open().proofs().unwrap().put(blocks, signers != [6]).unwrap();
+        machine
+    });
+    for order in [[0, 1, 2], [2, 1, 0]] {
+        let places = order.map(|it| Place::Bucket(machines[it].archive.clone()));
+        let proven = ArchiveCopy::new(places.into()).block_of(Slot(0)).unwrap().unwrap();
+        assert_eq!(Vec::from_iter(proven.attestations.iter().map(|it| it.0.0)), [4, 5, 6]);
+    }
 }

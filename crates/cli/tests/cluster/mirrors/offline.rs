@@ -1,5 +1,6 @@
 //! A copy of a mirror's bucket gives reads, receipts and statements with every validator off (rule U9).
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use serde_json::Value;
 use tidelog_core::Position;
 use tokio::runtime::Runtime;
 
-use super::charters::rotate;
+use super::charters::{draft, pass, rotate};
 use crate::gateway::harness::{App, position, start};
 use crate::harness::{Cluster, Process, get, until};
 use crate::s3_server::{Objects, serve};
@@ -89,9 +90,28 @@ impl Archived {
         });
     }
 
+    /// The bucket once it has all payments, at a moment when the mirror's batches and proofs end alike.
+    fn even_objects(&self, proofs: &[&str]) -> BTreeMap<String, Vec<u8>> {
+        self.until_the_mirror_has(proofs);
+        let mut objects = BTreeMap::new();
+        until("the batches and the proofs end alike", || {
+            objects = self.objects.all();
+            let end = |sections: &[&str]| {
+                let parts = objects.keys().map(|it| Vec::from_iter(it.split(['/', '-'])));
+                parts.filter(|it| it[0] == "4" && sections.contains(&it[1])).map(|it| it[5]).max()
+            };
+            end(&["log"]) == end(proofs) && end(&["unattested"]) <= end(proofs)
+        });
+        objects
+    }
+
     /// Copies the bucket into the folder `copy`.
     fn copy(&self) {
-        for (name, bytes) in self.objects.all() {
+        self.copy_objects(self.objects.all());
+    }
+
+    fn copy_objects(&self, objects: BTreeMap<String, Vec<u8>>) {
+        for (name, bytes) in objects {
             let path = self.cluster.path("copy").join(name);
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, bytes).unwrap();
@@ -101,10 +121,19 @@ impl Archived {
     /// Ends every process, and leaves nothing of them but a copy of the bucket.
     fn switch_off(&mut self) {
         self.gateway = None;
+        self.copy_objects(self.even_objects(&["proofs"]));
+        self.wipe_out();
+    }
+
+    fn wipe_out(&mut self) {
         (0..self.nodes).for_each(|node| self.cluster.kill(node));
         (0..self.nodes).for_each(|node| fs::remove_dir_all(self.cluster.data(node)).unwrap());
+        self.forget_handovers();
+    }
+
+    /// Removes the proofs that the commands have stored.
+    fn forget_handovers(&self) {
         drop(fs::remove_dir_all(self.cluster.path("state")));
-        self.copy();
     }
 
     /// Serves the copies of the archives of these `nodes`.
@@ -205,7 +234,6 @@ fn a_copied_bucket_proves_sealed_payments_of_two_epochs_with_every_validator_off
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_offline_statement_across_the_first_handover_verifies_with_a_file_that_lists_no_mirror() {
     let mut archived = Archived::new(1, 0);
     let founders_file = fs::read(archived.cluster.path(".tidelog/cluster.toml")).unwrap();
@@ -222,11 +250,84 @@ fn an_offline_statement_across_the_first_handover_verifies_with_a_file_that_list
     let period = period.each_ref().map(String::as_str);
     let statement = offline.ok(&[&["statement", PAYEES_KEYS], &period[..]].concat());
     archived.cluster.piped(&["verify", "-"], statement.as_bytes());
+    archived.forget_handovers();
     let verdict =
-        archived.cluster.run(&["verify", "--cluster=bare.toml", "-"], statement.as_bytes());
-    let said = String::from_utf8_lossy(&verdict.stderr);
-    assert!(!said.contains("how many mirrors must agree"), "known issue: {said}");
-    assert!(verdict.status.success(), "{said}");
+        archived.cluster.piped(&["verify", "--cluster=bare.toml", "-"], statement.as_bytes());
+    assert_eq!(payments_in(&verdict).len(), 3, "{verdict}");
+
+    let rest = Vec::from_iter(statement.lines().filter(|it| !it.starts_with("{\"handover")));
+    fs::write(archived.cluster.path("rest"), rest.join("\n")).unwrap();
+    archived.forget_handovers();
+    let doubt = archived.cluster.refusal(&["verify", "--cluster=bare.toml", "rest"]);
+    assert!(doubt.contains("cannot be judged"), "{doubt}");
+}
+
+#[test]
+fn mirrors_that_the_first_charter_has_removed_count_as_retired_in_an_offline_statement() {
+    let mut archived = Archived::new(3, 0);
+    fs::copy(archived.cluster.path(".tidelog/cluster.toml"), archived.cluster.path("bare.toml"))
+        .unwrap();
+    let removals = ["--remove=mirror-4", "--remove=mirror-5", "--remove=mirror-6"];
+    archived
+        .cluster
+        .ok(&[&["found", "set-mirrors", "bare.toml", "--agree=0"], &removals[..]].concat());
+    archived.cluster.kill(6);
+    archived.pay(2);
+    archived.until_the_mirror_has(&["proofs"]);
+    draft(&archived.cluster, &["--remove-mirror=mirror-5"]);
+    pass(&archived.cluster);
+    archived.cluster.start(6);
+    archived.pay(2);
+    archived.switch_off();
+
+    let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
+    let period = period.each_ref().map(String::as_str);
+    let statement = offline.ok(&[&["statement", PAYEES_KEYS], &period[..]].concat());
+    fs::write(archived.cluster.path("statement"), statement).unwrap();
+    let verify = ["verify", "--cluster=bare.toml", "statement"];
+    archived.forget_handovers();
+    let doubt = archived.cluster.run(&verify, b"");
+    let said = String::from_utf8_lossy(&doubt.stderr);
+    assert!(!doubt.status.success() && said.contains("--accept-retired-keys"), "{said}");
+    let verdict = archived.cluster.ok(&[&verify[..], &["--accept-retired-keys"]].concat());
+    assert_eq!(payments_in(&verdict).len(), 3, "{verdict}");
+}
+
+#[test]
+fn a_read_fails_on_any_pack_that_a_copy_lacks_and_passes_once_the_copy_is_finished() {
+    let mut archived = Archived::new(1, 0);
+    for _ in 0..2 {
+        archived.pay(2);
+        archived.until_the_mirror_has(&["proofs"]);
+    }
+    archived.switch_off();
+    let offline = archived.serve(&[MIRROR]);
+    let read = |from: &str| {
+        let words = ["read", PAYEES_KEYS, "--from", from, "--offline", &offline.via];
+        let done = archived.cluster.run(&words, b"");
+        let [out, said] = [done.stdout, done.stderr].map(|it| String::from_utf8(it).unwrap());
+        done.status.success().then_some((payments_in(&out).len(), said))
+    };
+    let (whole, mut failures) = (read("0"), 0);
+    let packs = ["log", "proofs"].map(|it| format!("copy/4/{it}/000000/000"));
+    let packs = packs.iter().flat_map(|it| fs::read_dir(archived.cluster.path(it)).unwrap());
+    for pack in Vec::from_iter(packs.map(|it| it.unwrap().path())) {
+        let bytes = fs::read(&pack).unwrap();
+        fs::remove_file(&pack).unwrap();
+        let without = read("0");
+        fs::write(&pack, &bytes[..bytes.len() / 8]).unwrap();
+        // Another pack may have the same slots.
+        for outcome in [without, read("0")] {
+            assert!(outcome.is_none() || outcome == whole, "{pack:?}: {outcome:?}");
+            failures += usize::from(outcome.is_none());
+        }
+        fs::write(&pack, bytes).unwrap();
+        assert_eq!(read("0"), whole, "{pack:?}");
+    }
+    let (payments, said) = whole.unwrap();
+    assert!(payments == 4 && failures >= 4, "{payments} payments, {failures} failures");
+    let end = said.split([' ', '.']).find(|it| it.parse::<u64>().is_ok()).unwrap();
+    assert_eq!(read(end), Some((0, said.clone())));
 }
 
 #[test]
@@ -240,13 +341,14 @@ fn a_mirror_with_shards_proves_its_log_with_their_buckets_and_never_skips_one_th
         let has_pack = |node| names.keys().any(|it| it.starts_with(&format!("{node}/log/")));
         archived.keepers.iter().all(has_pack)
     });
+    archived.gateway = None;
     until("the shards have copied their slots", || {
         archived.copy();
         let offline = archived.serve(&archived.keepers);
         let read = archived.cluster.run(&["read", "--sealed", "--offline", &offline.via], b"");
-        String::from_utf8_lossy(&read.stdout).contains(&last)
+        read.status.success() && String::from_utf8_lossy(&read.stdout).contains(&last)
     });
-    archived.switch_off();
+    archived.wipe_out();
     archived.assert_proves_all(&archived.serve(&archived.keepers));
 
     let (alone, period) = (archived.serve(&[MIRROR]), archived.period());
@@ -264,8 +366,7 @@ fn blocks_that_a_mirror_has_missed_or_that_too_few_had_attested_to_are_proven_la
     archived.pay(80);
     archived.cluster.start(MIRROR);
     archived.pay(2);
-    archived.until_the_mirror_has(&["proofs", "unattested"]);
-    archived.copy();
+    archived.copy_objects(archived.even_objects(&["proofs", "unattested"]));
     let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
     let statement =
         [&["statement", PAYEES_KEYS], &period.each_ref().map(String::as_str)[..]].concat();

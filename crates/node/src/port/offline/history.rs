@@ -4,14 +4,14 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidelog_core::{
     Batch, Body, Cluster, FullBlock, Header, Pages, Position, Proof, Receipt, Slot, TimeProof,
     Timestamp, Verifier, WholeBatch,
 };
-use tidelog_store::{ArchiveCopy, LogEntry, Place, ProvenBlock};
+use tidelog_store::{ArchiveCopy, LogEntry, ProvenBlock};
 
-use super::ending::Ending;
 use crate::port::position_receipt::counting_transaction;
 use crate::port::rejection::Rejection;
 
@@ -37,14 +37,15 @@ pub enum Unusable {
     FalseHandover(u64, tidelog_core::HandoverError),
 }
 
-/// A mirror's archive with its shards', and the cluster as far as they prove it.
-pub struct History {
+/// What one look at the archives has shown, and the cluster as far as they prove it.
+pub(super) struct History {
     pub(super) cluster: Cluster,
-    copy: ArchiveCopy,
+    copy: Arc<ArchiveCopy>,
     /// From the first slot that has both a batch and a proof to behind the last.
     pub(super) slots: Range<Slot>,
     last_time: Option<Timestamp>,
-    pub(super) ending: Ending,
+    /// The slot after the last that any batch, proof or handover there shows the log to have.
+    pub(super) furthest: Slot,
 }
 
 impl fmt::Display for History {
@@ -55,15 +56,8 @@ impl fmt::Display for History {
 }
 
 impl History {
-    /// Opens these `places`, each with its name, and follows their handovers.
-    pub fn open(mut cluster: Cluster, places: Vec<(String, Place)>) -> Result<Self, Unusable> {
-        for (name, place) in &places {
-            let owner = place.owner()?.ok_or_else(|| Unusable::NoArchive(name.clone()))?;
-            if owner.cluster != cluster.committee.id() {
-                return Err(Unusable::OtherCluster(name.clone(), owner));
-            }
-        }
-        let copy = ArchiveCopy::new(places.into_iter().map(|it| it.1).collect());
+    /// Lists `copy`, and follows its handovers.
+    pub(super) fn of(mut cluster: Cluster, copy: Arc<ArchiveCopy>) -> Result<Self, Unusable> {
         while let Some(handover) = copy.handover(cluster.epoch())? {
             cluster
                 .follow(handover)
@@ -71,18 +65,25 @@ impl History {
         }
         let slots = Some(copy.span()?).filter(|it| !it.is_empty()).ok_or(Unusable::NoProofs)?;
         let last_time = copy.block_of(slots.end.minus(1))?.and_then(|it| it.full.block.time());
-        Ok(Self { ending: Ending::of(&copy.ends()?), cluster, copy, slots, last_time })
+        Ok(Self { furthest: copy.furthest()?, cluster, copy, slots, last_time })
+    }
+
+    /// Looks at the same archives again.
+    pub(super) fn again(&self) -> Result<Self, Unusable> {
+        self.copy.forget();
+        Self::of(self.cluster.clone(), self.copy.clone())
     }
 
     /// The block that holds `slot`.
     pub(super) fn block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
-        if !(self.slots.start..self.ending.furthest).contains(&slot) {
+        if !(self.slots.start..self.furthest).contains(&slot) {
             return Err(Rejection::NotFound(format!("this archive has only {self}")));
         }
         let proven = self.copy.block_of(slot).map_err(unreadable)?;
         proven.filter(|it| it.full.is_consistent()).ok_or_else(|| {
             Rejection::NotFound(format!(
-                "this archive lacks the proof of slot {slot}: add another mirror's with --archive"
+                "this archive lacks the proof of slot {slot}: finish copying it, or add another \
+                 mirror's with --archive"
             ))
         })
     }
@@ -100,8 +101,8 @@ impl History {
         };
         self.copy.entry(slot, judge).map_err(unreadable)?.ok_or_else(|| {
             Rejection::NotFound(format!(
-                "this archive has no sound batch of slot {slot}: add those of the mirror's shards, \
-                 or another mirror's, with --archive"
+                "this archive has no sound batch of slot {slot}: finish copying it, or add those of \
+                 the mirror's shards, or another mirror's, with --archive"
             ))
         })
     }

@@ -3,7 +3,7 @@
 //! It has no key, no peer and no data folder, and writes nothing. It speaks the part of the gRPC
 //! service that needs no living validator, and only on loopback.
 
-mod ending;
+mod archives;
 mod history;
 mod pages;
 
@@ -26,7 +26,8 @@ use tidelog_core::{Position, Slot, Verifier};
 use tidelog_listener::Listener;
 use tidelog_listener::grpc::{self, encode, respond_encoded, respond_with};
 
-pub use self::history::{History, Unusable};
+pub use self::archives::Archives;
+pub use self::history::Unusable;
 use self::pages::Pages;
 use super::access::{Admission, connection_limit};
 use super::config::PortConfig;
@@ -36,8 +37,8 @@ use super::permit::Permit;
 use super::rejection::Rejection;
 use super::storage::off_runtime;
 
-/// Serves `history` at `address` for ever.
-pub async fn serve(history: History, address: SocketAddr) -> Result<(), PortError> {
+/// Serves `archives` at `address` for ever.
+pub async fn serve(archives: Archives, address: SocketAddr) -> Result<(), PortError> {
     if !address.ip().is_loopback() {
         return Err(PortError::Setting {
             problem: format!(
@@ -48,11 +49,12 @@ pub async fn serve(history: History, address: SocketAddr) -> Result<(), PortErro
                     .into(),
         });
     }
+    let history = archives.last_seen();
     let quota = history.cluster.committee.rules().default_quota;
     let admission =
         Admission::new(&PortConfig::default(), quota, connection_limit(0)?, Members::default())?;
     let listener = Listener::open(address, admission.list.clone())?;
-    let (history, method) = (Arc::new(history), |name| format!("/{SERVICE_NAME}/{name}"));
+    let (archives, method) = (Arc::new(archives), |name| format!("/{SERVICE_NAME}/{name}"));
     tracing::info!(clients_at = %listener.address, "serving {history}");
     let routes = axum::Router::new()
         .route(&method("Read"), post(read))
@@ -60,13 +62,16 @@ pub async fn serve(history: History, address: SocketAddr) -> Result<(), PortErro
         .route(&method("GetReceipt"), post(get_receipt))
         .route(&method("GetHandovers"), post(get_handovers))
         .fallback(refuse)
-        .layer(map_response_with_state(history.clone(), name_epoch))
-        .with_state(history);
+        .layer(map_response_with_state(archives.clone(), name_epoch))
+        .with_state(archives);
     match listener.serve(routes).await {}
 }
 
-async fn read(State(history): State<Arc<History>>, request: Request) -> Response {
-    let open = async { Pages::open(history, only_message::<ReadRequest>(request).await?) };
+async fn read(State(archives): State<Arc<Archives>>, request: Request) -> Response {
+    let open = async {
+        let asked = only_message::<ReadRequest>(request).await?;
+        Pages::open(off_runtime(move || archives.look()).await??, asked)
+    };
     let pages = match open.await {
         Ok(pages) => pages,
         Err(why) => return refusal(why),
@@ -77,23 +82,25 @@ async fn read(State(history): State<Arc<History>>, request: Request) -> Response
     }))
 }
 
-async fn find_time(State(history): State<Arc<History>>, request: Request) -> Response {
+async fn find_time(State(archives): State<Arc<Archives>>, request: Request) -> Response {
     answer(request, move |TimeRequest { time, .. }| {
-        Ok(FoundTime::from(history.find_time(tidelog_api::timestamp(time)?)?))
+        let time = tidelog_api::timestamp(time)?;
+        archives.find(|history| history.find_time(time)).map(FoundTime::from)
     })
     .await
 }
 
-async fn get_receipt(State(history): State<Arc<History>>, request: Request) -> Response {
+async fn get_receipt(State(archives): State<Arc<Archives>>, request: Request) -> Response {
     answer(request, move |ReceiptRequest { slot, index }| {
-        Ok(Receipt::from(history.receipt(Position { slot: Slot(slot), index })?))
+        let position = Position { slot: Slot(slot), index };
+        archives.find(|history| history.receipt(position)).map(Receipt::from)
     })
     .await
 }
 
-async fn get_handovers(State(history): State<Arc<History>>, request: Request) -> Response {
+async fn get_handovers(State(archives): State<Arc<Archives>>, request: Request) -> Response {
     answer(request, move |HandoversRequest { from_epoch }| {
-        Ok(Handovers::page(history.cluster.handovers(), from_epoch))
+        Ok(Handovers::page(archives.look()?.cluster.handovers(), from_epoch))
     })
     .await
 }
@@ -130,7 +137,7 @@ fn refusal(why: Rejection) -> Response {
     tonic::Status::from(why).into_http::<Body>()
 }
 
-async fn name_epoch(State(history): State<Arc<History>>, mut response: Response) -> Response {
-    response.headers_mut().insert(EPOCH_HEADER, history.cluster.epoch().into());
+async fn name_epoch(State(archives): State<Arc<Archives>>, mut response: Response) -> Response {
+    response.headers_mut().insert(EPOCH_HEADER, archives.last_seen().cluster.epoch().into());
     response
 }

@@ -4,6 +4,7 @@
 //! acks are all of one epoch, and comes from batches that were judged against their headers here.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::iter::successors;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use prost::Message;
 use tidelog_api::{Page, ReadRequest, SlotContent};
 use tidelog_core::{
     Account, Attestation, AttestedPage, BlockPart, ChainLink, ChainProof, KeyNumber, MirrorList,
-    NodeId, Slot, SlotProof, StatementLine, Timestamp, TopicIndex, TopicProof,
+    NodeId, Slot, SlotProof, StatementLine, TopicIndex, TopicProof,
 };
 use tidelog_store::ProvenBlock;
 
@@ -25,7 +26,7 @@ const CHAIN_SLOTS: u64 = 8192;
 /// A page of a statement ends with the block that takes its batches past this size, so that its
 /// reader sees that it gets on.
 const SEARCHED_BYTES: usize = 64 << 20;
-/// How many blocks after a statement's last are searched for the list of mirrors. Each put has one.
+/// How many blocks around a statement's last are searched for the list of mirrors. Each put has one.
 const SEARCHED_BLOCKS: usize = 16_384;
 
 pub(super) struct Pages {
@@ -34,11 +35,7 @@ pub(super) struct Pages {
     topic: Option<Bytes>,
     next: Slot,
     end: Slot,
-    /// Whether the reader named that end, so that the read must not end sooner.
-    is_end_named: bool,
     is_first: bool,
-    /// The time of the last slot that was sent.
-    time: Option<Timestamp>,
     /// What is left of the chain, and whether its blocks and acks have yet to be sent.
     chain: VecDeque<ProvenBlock>,
     is_chain_new: bool,
@@ -60,13 +57,11 @@ impl Pages {
             return Err(Rejection::Invalid(format!("this mirror is offline, and {refusal}")));
         }
         Ok(Self {
-            end: if until == 0 { history.ending.furthest } else { Slot(until) },
+            end: if until == 0 { history.furthest } else { Slot(until) },
             history,
             topic,
             next: Slot(from),
-            is_end_named: until > 0,
             is_first: true,
-            time: None,
             chain: VecDeque::new(),
             is_chain_new: false,
             has_sent_mirrors: false,
@@ -87,8 +82,10 @@ impl Pages {
         match filled {
             // What was read before the failure is sent first.
             Err(_) if !is_empty => {}
-            Err(Rejection::NotFound(_))
-                if !self.is_end_named && self.history.ending.allows(self.next, self.time) => {}
+            Err(Rejection::NotFound(why)) if from > self.history.slots.start => {
+                let remedy = "a period that ends earlier can be read with --until";
+                return Err(Rejection::NotFound(format!("{why}; {remedy}")));
+            }
             outcome => outcome?,
         }
         let (retrieved, epoch) = (self.history.slots.end.0, self.history.cluster.epoch());
@@ -134,7 +131,7 @@ impl Pages {
             let content = SlotContent { slot: slot.0, proof, ..SlotContent::default() };
             bytes += content.encoded_len();
             page.slots.push(content);
-            (self.next, self.time) = (slot.next(), full.block.time());
+            self.next = slot.next();
         }
         Ok(())
     }
@@ -153,8 +150,7 @@ impl Pages {
     fn make_lines(&mut self, topic: &[u8]) -> Result<(), Rejection> {
         self.cover_next()?;
         if epoch_of(&self.chain[0]) == 0 && !std::mem::replace(&mut self.has_sent_mirrors, true) {
-            let list = self.mirror_list()?;
-            self.unsent.extend(list.map(StatementLine::Mirrors));
+            self.unsent.extend(self.mirror_list().map(StatementLine::Mirrors));
         }
         let (mut line, mut searched) = (Line::from(self.next), 0);
         if std::mem::take(&mut self.is_chain_new) {
@@ -231,11 +227,24 @@ impl Pages {
     }
 
     /// The first list of the mirrors of epoch 0 that is from the time of the last slot or later.
-    fn mirror_list(&self) -> Result<Option<MirrorList>, Rejection> {
-        let last = self.history.block_of(self.end.minus(1))?;
-        let next = |it: &ProvenBlock| self.history.block_of(it.full.block.end_slot()).ok();
-        let later = std::iter::successors(Some(last), next).take_while(|it| epoch_of(it) == 0);
-        Ok(later.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors))
+    /// The founders sign none after their epoch. Their first charter then stands for it, and where
+    /// that has changed the mirrors, an earlier list must do (rule X20).
+    fn mirror_list(&self) -> Option<MirrorList> {
+        let (history, last) = (&self.history, self.end.minus(1));
+        let handover = history.cluster.handovers().first().map(|it| it.proof.block.end_slot());
+        let of_epoch_0 = |slot: Slot| {
+            handover.is_none_or(|end| slot < end).then(|| history.block_of(slot).ok())?
+        };
+        let later = successors(of_epoch_0(last), |it| of_epoch_0(it.full.block.end_slot()));
+        let timely = later.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors);
+        let (None, Some(end)) = (&timely, handover) else { return timely };
+        let before = |slot: Slot| of_epoch_0(Slot(slot.0.checked_sub(1)?));
+        let earlier = successors(before(end.min(self.end)), |it| before(it.full.block.first_slot));
+        let chartered = history.cluster.charters()[1].terms().mirrors.list();
+        let is_chartered = |list: &MirrorList| {
+            chartered.agree <= list.agree && list.keys.iter().all(|it| chartered.keys.contains(it))
+        };
+        earlier.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors).filter(|it| !is_chartered(it))
     }
 }
 
