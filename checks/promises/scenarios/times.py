@@ -83,9 +83,6 @@ def long_outage(world):
     world.found(SMALL)
     start_load(world, rate=200)
     time.sleep(5)
-    # A validator whose log has no time yet believes any clock (rule T4).
-    for node in NODES:
-        assert clients.insist(world, node, f"before-the-outage-{node}", 40)
     if not world.calm:
         world.kill(*NODES)
         _set_clocks(world, dict.fromkeys(NODES, 25 * HOUR))

@@ -4,6 +4,9 @@
 //! The *count* is the time that was last believed, plus the uptime since. Only the wall clock ever
 //! sets it. The log and the peers can give a reason to believe the wall clock, and nothing more, so
 //! liars cannot move a clock that is right.
+//!
+//! A validator whose head has no time believes any clock, or no log could begin. But it may only
+//! have missed the blocks. So it names that time to nobody, and judges it once the blocks come.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -73,6 +76,8 @@ pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
     count: Option<Anchor>,
+    /// The wall clock that began the count, while that rests only on a head without a time.
+    unvouched: Option<Timestamp>,
     /// What each peer has last named, and how old that was at most when it came.
     named: BTreeMap<ValidatorId, (Anchor, Duration)>,
     uptime: Duration,
@@ -89,7 +94,7 @@ impl Clock {
     }
 
     /// Takes what a `peer` says its clock shows, in an answer that took this `round_trip`. A peer
-    /// names nothing while it is in doubt. An answer to no recent ping may be of any age, so its
+    /// names nothing unless something vouches for its clock. An answer to no recent ping may be of any age, so its
     /// time says nothing.
     pub fn on_named(
         &mut self,
@@ -126,14 +131,25 @@ impl Clock {
         }
         (self.uptime, self.wall) = (uptime, wall);
 
+        let fits_the_log =
+            |wall| head.time().is_some_and(|time| wall <= time.plus(LONGEST_ABSENCE));
+        // The time of an unchecked block may be a liar's, and of any age.
+        let is_checked = head.timing.is_some_and(|it| it.checked);
+        if let Some(first) = self.unvouched.take_if(|first| is_checked || fits_the_log(*first)) {
+            self.count = self.count.filter(|_| fits_the_log(first));
+        }
+
         let count = self.count();
         // The log's time is never ahead of a right clock, so such a count began at a wrong one.
         let has_no_count = count.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
-        let fits_the_log = head.time().is_none_or(|time| wall <= time.plus(LONGEST_ABSENCE));
-        let believes = is_confirmed
-            || count.is_some_and(|count| agree(count, wall))
-            || (has_no_count && is_known && fits_the_log)
-            || self.peers_name(env, wall);
+        let asks_the_log = has_no_count && is_known;
+        let is_vouched =
+            is_confirmed || (asks_the_log && fits_the_log(wall)) || self.peers_name(env, wall);
+        let is_blind = asks_the_log && head.time().is_none();
+        if is_vouched || is_blind {
+            self.unvouched = (!is_vouched).then_some(wall);
+        }
+        let believes = is_vouched || is_blind || count.is_some_and(|count| agree(count, wall));
         if believes {
             self.count = Some(Anchor { time: wall, uptime });
         }
@@ -237,6 +253,7 @@ impl Clock {
 
     /// What it says in answer to a ping.
     pub fn report(&self, now: Duration) -> ClockReport {
-        ClockReport { time: self.believed(), beat: self.highest_beat(now) }
+        let time = self.believed().filter(|_| self.unvouched.is_none());
+        ClockReport { time, beat: self.highest_beat(now) }
     }
 }

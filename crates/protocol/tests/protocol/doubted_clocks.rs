@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tidelog_core::{Digest, DropReason, Timestamp, ValidatorId};
-use tidelog_protocol::wire::{ClockReport, LinkMessage};
+use tidelog_protocol::wire::{ClockReport, Cut, LinkMessage};
 use tidelog_protocol::{CarryNews, Input, Refusal, Ticket};
 
 use crate::carrying::{STREAM, hand, news, rules, signed_at};
@@ -90,6 +90,48 @@ fn the_genesis_on_a_lost_disk_vouches_for_no_clock() {
     *solo.disk.contents() = Default::default();
     solo.reboot().unwrap();
     assert!(doubts(&solo));
+}
+
+/// A founder that has been started with a clock that showed `wall`, and has no block.
+fn blind_at(wall: Timestamp) -> Solo {
+    let mut solo = Solo::with(rules());
+    solo.set_clock(wall);
+    solo.restart();
+    solo
+}
+
+#[test]
+fn a_founder_without_a_block_believes_any_clock_but_names_it_only_once_something_vouches_for_it() {
+    let vouchers: [fn(&mut Solo); 3] = [
+        |solo| solo.confirm_clock(),
+        |solo| name(solo, &[1, 2], noon().plus(HOUR)),
+        |solo| _ = solo.decide(1, &cut_of(noon().plus(HOUR - 29 * MINUTE)), &[]),
+    ];
+    for vouch in vouchers {
+        let mut solo = blind_at(noon().plus(HOUR));
+        assert!(!doubts(&solo) && solo.clock_report().time.is_none());
+        vouch(&mut solo);
+        assert!(solo.clock_report().time.is_some());
+    }
+}
+
+#[test]
+fn a_founder_doubts_its_clock_once_a_checked_block_shows_that_it_had_started_far_ahead() {
+    let mut solo = blind_at(noon().plus(HOUR));
+    solo.decide(1, &cut_of(noon()), &[]);
+    assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
+}
+
+#[test]
+fn neither_a_late_first_block_nor_a_liars_old_timestamp_makes_a_founder_doubt() {
+    let mut solo = blind_at(noon());
+    solo.wait(HOUR);
+    let old = plain_at(Timestamp::at(MINUTE)).signed.header;
+    let headers = [opening(old.lane.0, 1), old];
+    solo.decide(1, &Cut { timestamp: Timestamp::NONE, ..cut_at(&[old]) }, &headers);
+    assert_eq!((solo.summary().time, doubts(&solo)), (Some(Timestamp::at(MINUTE)), false));
+    solo.decide(2, &cut_of(noon()), &[]);
+    assert!(solo.clock_report().time.is_some());
 }
 
 #[test]

@@ -328,6 +328,16 @@ fn a_needed_clock_that_keeps_leaping_to_and_fro_neither_pauses_nor_backdates_ent
 }
 
 #[test]
+fn a_founder_without_a_block_and_one_confirmation_end_no_doubt() {
+    let mut cluster = Cluster::of(Shape::of(4));
+    assert_saves(cluster.kill(3), 0);
+    set_clocks(each(&mut cluster, &[0, 1, 2], Cluster::kill), ALL, 25 * 3600);
+    each(&mut cluster, ALL, Cluster::start).confirm_clock(0).submit_any(0, 100);
+    assert_eq!(doubters(cluster.run_for(MINUTE), ALL), [1, 2, 3]);
+    assert!(cluster.agreed_time() <= Some(cluster.true_time()));
+}
+
+#[test]
 fn a_new_cluster_can_start_on_clocks_that_are_soon_set_right() {
     for error in [YEAR, -YEAR] {
         let mut cluster = Cluster::starting(Shape::of(4));
