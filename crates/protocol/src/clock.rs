@@ -24,6 +24,8 @@ pub const MOST_BEHIND: Duration = Duration::from_secs(2);
 pub const FAR_AHEAD: Duration = Duration::from_secs(5);
 /// Two times agree if they differ by at most this much.
 pub const LARGEST_STEP: Duration = Duration::from_secs(60);
+/// The steps of a wall clock within so long a time are also judged by their sum.
+const STEPS_ADD_UP_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The longest for which a validator can be off or suspended, and still believe its clock unaided.
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 60);
 /// The least running time from one beat to the next.
@@ -76,6 +78,8 @@ pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
     count: Option<Anchor>,
+    /// The count as it would be without the steps that it has lately believed unaided.
+    base: Option<Anchor>,
     /// The wall clock that began the count, while that rests only on a head without a time.
     unvouched: Option<Timestamp>,
     /// What each peer has last named, and how old that was at most when it came.
@@ -143,17 +147,29 @@ impl Clock {
         // The log's time is never ahead of a right clock, so such a count began at a wrong one.
         let has_no_count = count.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
         let asks_the_log = has_no_count && is_known;
-        let is_vouched =
-            is_confirmed || (asks_the_log && fits_the_log(wall)) || self.peers_name(env, wall);
+        let base = self.base.filter(|_| count.is_some()).map(|it| it.at(uptime));
+        let is_near_base = |time| base.is_some_and(|base| agree(base, time));
+        // Clocks that creep ahead together are each within a minute of the others' last word. So
+        // only peers that are already beyond the base can vouch for leaving it.
+        let is_named = self.peers_name(env, |named| {
+            agree(named, wall) && (is_near_base(wall) || !is_near_base(named))
+        });
+        let is_vouched = is_confirmed || (asks_the_log && fits_the_log(wall)) || is_named;
         let is_blind = asks_the_log && head.time().is_none();
         if is_vouched || is_blind {
             self.unvouched = (!is_vouched).then_some(wall);
         }
-        let believes = is_vouched || is_blind || count.is_some_and(|count| agree(count, wall));
+        let is_small_step = is_near_base(wall) && count.is_some_and(|count| agree(count, wall));
+        let believes = is_vouched || is_blind || is_small_step;
         if believes {
             self.count = Some(Anchor { time: wall, uptime });
+            let is_old = self.base.is_some_and(|it| uptime >= it.uptime + STEPS_ADD_UP_FOR);
+            if is_confirmed || is_old || !is_near_base(wall) {
+                self.base = self.count;
+            }
         }
-        self.is_seconded = !believes && count.is_some_and(|it| self.peers_name(env, it));
+        let is_seconded = |count| self.peers_name(env, |named| agree(named, count));
+        self.is_seconded = !believes && count.is_some_and(is_seconded);
     }
 
     fn count(&self) -> Option<Timestamp> {
@@ -166,8 +182,9 @@ impl Clock {
         recent.map(|(it, round_trip)| (it.at(self.uptime), *round_trip))
     }
 
-    fn peers_name(&self, env: &Env, time: Timestamp) -> bool {
-        self.peers().filter(|(named, _)| agree(*named, time)).count() > env.thresholds.f
+    /// Whether f + 1 peers name a time that `fits`.
+    fn peers_name(&self, env: &Env, fits: impl Fn(Timestamp) -> bool) -> bool {
+        self.peers().filter(|(named, _)| fits(*named)).count() > env.thresholds.f
     }
 
     /// How far the wall clock is ahead of f + 1 peers, or if negative behind them, however the

@@ -61,6 +61,26 @@ fn a_step_is_believed_up_to_a_minute_in_either_direction() {
 }
 
 #[test]
+fn the_steps_of_one_day_are_believed_up_to_a_minute_in_all() {
+    for (minutes, expected) in [(0, true), (23 * 60, true), (24 * 60, false)] {
+        let mut solo = stepped_to(noon().plus(40 * SECOND));
+        (0..minutes / 20).for_each(|_| solo.suspend(20 * MINUTE));
+        solo.set_clock(solo.wall().plus(40 * SECOND));
+        assert_eq!(doubts(&solo), expected, "after {minutes} minutes");
+    }
+}
+
+#[test]
+fn peers_vouch_for_a_sum_of_steps_only_if_they_believe_such_a_sum_themselves() {
+    for (named, expected) in [(50, true), (100, false)] {
+        let mut solo = stepped_to(noon().plus(50 * SECOND));
+        solo.set_clock(noon().plus(100 * SECOND));
+        name(&mut solo, &OTHERS, noon().plus(named * SECOND));
+        assert_eq!(doubts(&solo), expected);
+    }
+}
+
+#[test]
 fn a_leap_is_never_believed_for_lasting_and_the_doubt_ends_when_it_is_taken_back() {
     let mut solo = stepped_to(noon().plus(10 * MINUTE));
     solo.wait(HOUR);

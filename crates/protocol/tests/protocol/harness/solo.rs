@@ -27,7 +27,8 @@ pub struct Solo {
     pub witness_hangs: bool,
     uncovered: Option<WitnessStamp>,
     now: Duration,
-    /// The reading with which a test has last set its clock, and when. Until then it stands still.
+    /// The reading with which a test has last set its clock, and when. Until then it stands still,
+    /// and so does its uptime.
     clock: Option<(ClockReading, Duration)>,
 }
 
@@ -104,7 +105,7 @@ impl Solo {
     }
 
     fn read_clock(&mut self) {
-        let standing = ClockReading { wall: noon(), uptime: self.now, is_confirmed: false };
+        let standing = ClockReading { wall: noon(), uptime: Duration::ZERO, is_confirmed: false };
         let (ClockReading { wall, uptime, .. }, at) = self.clock.unwrap_or((standing, self.now));
         let (wall, uptime) = (wall.plus(self.now - at), uptime + (self.now - at));
         self.input(Input::Clock(ClockReading { wall, uptime, is_confirmed: false }));
@@ -131,7 +132,7 @@ impl Solo {
     }
 
     fn move_clocks(&mut self, wall: Timestamp, slept: Duration, is_confirmed: bool) {
-        let uptime = self.clock.map_or(self.now, |(it, at)| it.uptime + (self.now - at)) + slept;
+        let uptime = self.clock.map_or(Duration::ZERO, |(it, at)| it.uptime + (self.now - at)) + slept;
         let reading = ClockReading { wall, uptime, is_confirmed };
         self.clock = Some((reading, self.now));
         self.input(Input::Clock(reading));

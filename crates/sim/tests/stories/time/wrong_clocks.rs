@@ -37,6 +37,21 @@ fn a_quorum_of_clocks_that_step_by_under_a_minute_does_move_time_ahead() {
 }
 
 #[test]
+fn clocks_that_creep_ahead_together_move_time_by_a_minute_at_most() {
+    for (creeping, step) in [(&[0, 1, 2][..], 50), (ALL, 50), (ALL, 7)] {
+        let (mut cluster, gateway) = paying(Shape::of(4));
+        cluster.excuse_lead(MINUTE);
+        for steps in 1..=200 / step {
+            for id in creeping {
+                cluster.set_clock(*id, steps * step).run_for(2 * SECOND).pay(gateway, 1);
+            }
+        }
+        assert_eq!(doubters(cluster.run_for(MINUTE), ALL), creeping);
+        assert!(cluster.agreed_time() <= Some(cluster.true_time().plus(MINUTE)));
+    }
+}
+
+#[test]
 fn a_time_that_all_clocks_have_moved_ahead_stands_still_until_the_true_time_catches_up() {
     let mut cluster = timed(Shape::of(4));
     set_clocks(cluster.excuse_lead(50 * SECOND), ALL, 50).run_for_blocks(0, 3).run_until_quiet();
