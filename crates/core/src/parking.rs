@@ -51,6 +51,14 @@ impl Room {
         }
     }
 
+    /// What batches with these `lengths` leave of it.
+    pub fn without(self, lengths: impl IntoIterator<Item = u32>) -> Self {
+        lengths.into_iter().fold(self, |Self { batches, bytes }, length| Self {
+            batches: batches.saturating_sub(1),
+            bytes: bytes.saturating_sub(length.into()),
+        })
+    }
+
     /// Whether batches with these `lengths` fit into it.
     pub fn holds(&self, lengths: impl IntoIterator<Item = u32>) -> bool {
         let add = |(batches, bytes), length| (batches + 1, bytes + u64::from(length));
@@ -148,6 +156,18 @@ impl Parking {
     /// The batch with this very `header`, if that is parked.
     pub fn entry_of(&self, header: &Header) -> Option<&Parked> {
         self.rival_of(&header.payer()?).filter(|it| it.tip == header.tip())
+    }
+
+    /// Whether `payer` is of its account's term, and by its height lacks a predecessor.
+    pub fn is_ahead(&self, accounts: &Accounts, payer: &PayerHeader) -> bool {
+        self.lead_of(accounts, payer).is_some_and(|lead| lead >= 2)
+    }
+
+    /// How far above its account's height `payer` is, if it is of that account's term.
+    fn lead_of(&self, accounts: &Accounts, payer: &PayerHeader) -> Option<u64> {
+        let account = payer.part.account;
+        accounts.get(account).filter(|row| row.term == payer.part.term)?;
+        payer.part.context?.height.checked_sub(*self.heights.get(&account)?)
     }
 
     /// Arranges the headers that `block` has `taken`, which are in the order of rule O1, and moves
@@ -276,11 +296,10 @@ impl Arranger<'_> {
         };
         let (account, height, length) = (payer.part.account, context.height, payer.length);
         let Err(place) = self.parking.search(account, height) else { return false };
-        let ahead = self.parking.heights.get(&account).and_then(|it| height.checked_sub(*it));
+        let ahead = self.parking.lead_of(self.accounts, &payer);
         let own = self.parking.list.iter().filter(|it| it.account == account);
         let may_wait = !self.parking.is_closed
             && ahead.is_some_and(|ahead| (2..=Room::MOST_AHEAD).contains(&ahead))
-            && self.accounts.get(account).is_some_and(|row| row.term == payer.part.term)
             && Room::of(self.counting).holds(own.map(|it| it.length).chain([length]))
             && payer.is_current(self.counting)
             && payer.is_signed(self.counting);

@@ -13,6 +13,7 @@ use tidelog_core::{
 };
 
 use crate::answer_budget::AnswerBudget;
+use crate::charged_parking::ChargedParking;
 use crate::check_budget::CheckBudget;
 use crate::clock::Clock;
 use crate::coverage::{Coverage, Wait};
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     /// The epoch's [origin](Epoch::origin).
     pub origin: Digest,
     pub coverage: Coverage,
+    pub charged_parking: ChargedParking,
     step: Step,
     /// The step's messages whose wait is settled when it is closed.
     posted: Vec<Outgoing>,
@@ -69,6 +71,7 @@ impl Context {
             signer,
             origin: Digest::ZERO,
             coverage: Coverage::default(),
+            charged_parking: ChargedParking::default(),
             step: Step::default(),
             posted: Vec::new(),
             promised: false,

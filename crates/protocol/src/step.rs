@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidelog_core::{
     ApprovedCharter, Batch, Beat, BlockNumber, Chunk, Digest, Epoch, FullBlock, Generation,
-    Handover, Header, Height, NodeId, OrderProof, Pages, Sizes, Slot, Timestamp, ValidatorId,
-    ValidatorSet,
+    Handover, Header, Height, NodeId, OrderProof, Pages, Quota, Room, Sizes, Slot, Thresholds,
+    Timestamp, ValidatorId, ValidatorSet,
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
@@ -50,6 +50,9 @@ pub trait Storage: Send {
 
     /// Whether the chunk store takes more chunks.
     fn has_room_for_chunks(&self) -> bool;
+
+    /// Whether it can hold so much that is `parked`, beside the `quota` of each lane of that size.
+    fn has_room_for_parking(&self, thresholds: Thresholds, quota: Quota, parked: Room) -> bool;
 
     /// Whether the records are in another file than the one that they were bound to (rule X19).
     fn is_copy(&self) -> bool;

@@ -185,6 +185,11 @@ impl Store {
         self.chunks.has_room()
     }
 
+    /// What it was opened with.
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
     /// Whether the chunk store has the chunk of `header`, as far as it knows without reading.
     pub fn has_chunk(&self, header: &Header) -> bool {
         self.chunks.has(&header.digest())

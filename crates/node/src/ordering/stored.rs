@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Digest, FullBlock, Header};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Quota, Room, Thresholds};
 use tidelog_protocol::wire::last_counter;
 use tidelog_protocol::{Orderer, Setup, Storage, Unreadable, Write};
 use tidelog_store::{Archive, Commit, Disk, FolderArchive, Found, Result, Settings, Store};
@@ -98,6 +98,10 @@ impl Storage for Stored {
 
     fn has_room_for_chunks(&self) -> bool {
         self.0.has_room_for_chunks()
+    }
+
+    fn has_room_for_parking(&self, thresholds: Thresholds, quota: Quota, parked: Room) -> bool {
+        tidelog_store::Settings { thresholds, ..*self.0.settings() }.has_room_beside(quota, parked)
     }
 
     fn is_copy(&self) -> bool {

@@ -53,9 +53,21 @@ impl CarriedQueue {
 
     /// Those whose next batch may be sealed now. It is then at most d/2 ahead, so that a voter
     /// whose clock is a little late does not hold the lane up for one payer (rule T1).
-    pub fn due_streams(&self, Context { clock, env, .. }: &mut Context) -> Vec<StreamId> {
+    pub(super) fn due_streams(&self, Context { clock, env, .. }: &mut Context) -> Vec<StreamId> {
         let due = self.next_timestamps().filter(|it| clock.has_reached(env, it.1, MOST_AHEAD / 2));
         due.map(|(stream, _)| stream).collect()
+    }
+
+    /// The streams whose next batch `must_wait`. A takeover passes such a batch, whose wait it may end.
+    pub(super) fn hold_back(&mut self, must_wait: impl Fn(&PayerHeader) -> bool) -> Vec<StreamId> {
+        let mut held = Vec::new();
+        for (stream, queue) in self.0.iter_mut().filter(|(_, queue)| must_wait(&queue[0].header)) {
+            match queue.iter().position(|it| it.header.length == 0) {
+                Some(takeover) => queue.make_contiguous()[..=takeover].rotate_right(1),
+                None => held.push(*stream),
+            }
+        }
+        held
     }
 
     fn next_timestamps(&self) -> impl Iterator<Item = (StreamId, Timestamp)> {

@@ -516,8 +516,10 @@ impl Owner {
     fn room(&self, cx: &Context) -> Option<(Tip, usize)> {
         let quota = cx.env.own_quota();
         let unordered = || self.live().map(|sealed| sealed.signed.header);
-        let used: usize = unordered().map(|header| header.length as usize).sum();
-        let room = (quota.unordered_bytes as usize).saturating_sub(used).min(quota.largest_batch());
+        let left =
+            cx.charged_parking.leaves(cx.me(), quota).without(unordered().map(|it| it.length));
+        let room =
+            if left.batches > 0 { quota.largest_batch().min(left.bytes as usize) } else { 0 };
         Some((self.tip?, room)).filter(|_| !is_backlog_full(unordered(), quota, cx.thresholds()))
     }
 
@@ -589,6 +591,16 @@ impl Owner {
         let coded = (batch.bytes().clone(), encoding);
         self.seal(cx, head, header, coded, Origin::Own { batch, barrier });
         Some(Launch::Sealed(header))
+    }
+
+    /// The streams whose next batch has its time and its account's room.
+    pub fn due_streams(&mut self, cx: &mut Context) -> Vec<StreamId> {
+        let live = self.unordered.values().filter(|it| it.passed.is_none());
+        let (unordered, lane) = (live.map(|it| &it.signed.header), (cx.me(), cx.env.own_quota()));
+        let held =
+            self.carried.hold_back(|it| !cx.charged_parking.admits(lane, unordered.clone(), it));
+        let due = self.carried.due_streams(cx).into_iter();
+        due.filter(|stream| !held.contains(stream)).collect()
     }
 
     /// Seals the next signed batch of `stream` as it is, if the quota allows it.

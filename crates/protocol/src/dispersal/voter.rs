@@ -9,10 +9,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidelog_core::{
     Batch, BatchId, BlockNumber, Digest, FingerprintedChunk, Header, HeaderPart, Height,
-    MAX_TRANSACTION_BYTES, PayerHeader, Quota, Statement, Thresholds, Tip, Vote, chunk_size,
+    MAX_TRANSACTION_BYTES, PayerHeader, Quota, Room, Statement, Thresholds, Tip, Vote, chunk_size,
 };
 
 use super::vote_limiter::{ORDERED_BURST, VoteLimiter};
+use crate::charged_parking::allowance;
 use crate::clock::MOST_AHEAD;
 use crate::context::Context;
 use crate::rate_limiter::batches_per_s;
@@ -261,9 +262,14 @@ impl Voter {
     /// void them (rule L8).
     fn has_allowance(&self, cx: &Context, header: &Header) -> bool {
         let quota = cx.rules().quota(header.lane);
+        let Room { batches, bytes } = match header.length {
+            // Ticks must pass, since beats end the wait of parked batches.
+            0 => allowance(quota),
+            _ => cx.charged_parking.leaves(header.lane, quota),
+        };
         let lengths = self.votes.values().map(|voted| u64::from(voted.signed.header.length));
-        let has_allowance = self.votes.len() <= quota.unordered_batches()
-            && lengths.sum::<u64>() + u64::from(header.length) <= quota.unordered_bytes;
+        let has_allowance =
+            self.votes.len() <= batches && lengths.sum::<u64>() + u64::from(header.length) <= bytes;
         header.height == Height(1) || has_allowance
     }
 

@@ -1,8 +1,9 @@
 //! Getting a log going again whose chunk stores are full of parked batches (rules X21 and S2).
 //!
-//! A store that is smaller than the accounts' rooms can fill up with chunks that it may not evict. No
-//! batch with bytes then gets its votes, each lane waits behind one, and so no block comes that would
-//! end the parked batches' wait. A validator in that state therefore seals only empty batches, which
+//! No validator votes for more than its store can hold. But a start can find more in it, if the budget
+//! has been lowered, or an earlier release has filled it. No batch with bytes then gets its votes, each
+//! lane waits behind one, and so no block comes that would end the parked batches' wait.
+//! A validator in that state therefore seals only empty batches, which
 //! need no room, until what was parked has left the list.
 
 use std::time::Duration;

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_core::{
-    BlockNumber, DropReason, Epoch, FullBlock, Header, Keychain, Signer, ValidatorId, ValidatorSet,
-    Verifier, codec,
+    BlockNumber, DropReason, Epoch, FullBlock, Header, Keychain, Room, Signer, ValidatorId,
+    ValidatorSet, Verifier, codec,
 };
 
 use super::catch_up::{ask_for_lost_head, catch_up};
@@ -164,6 +164,15 @@ impl Orderer {
     fn look_at_clock(&mut self) {
         let is_known = self.has_seat() && self.recovery.lost_head().is_none() && self.trusts_head();
         self.cx.clock.look(&self.cx.env, &self.ledger.head().block, is_known);
+    }
+
+    /// No vote and no sealing may go by an earlier head's parked batches (rule S2).
+    fn charge_parking(&mut self) {
+        let (thresholds, rules) = (self.cx.thresholds(), self.cx.rules());
+        let rooms = Room::of_all(thresholds, rules.payers.iter().count());
+        let fits =
+            self.ledger.storage().has_room_for_parking(thresholds, rules.largest_quota(), rooms);
+        self.cx.charged_parking.0 = (!fits).then(|| self.ledger.head().clone());
     }
 
     /// Whether it knows the order, or has no sign yet that it does not.
@@ -346,6 +355,7 @@ impl Orderer {
         self.apply_blocks();
         self.end_epoch();
         self.look_at_clock();
+        self.charge_parking();
         let (head, restoration) = (self.head(), self.recovery.restoration());
         let is_in_doubt = self.cx.clock.believed().is_none();
         if is_in_doubt {

@@ -119,7 +119,7 @@ impl OwnLane<'_> {
             return true;
         }
         let own = owner.has_own_to_seal(blocks_wanted).then(|| owner.pending.bytes());
-        let streams = owner.carried.due_streams(cx);
+        let streams = owner.due_streams(cx);
         let Some(turn) = policy.next_turn(&mut cx.env, own, streams.into_iter()) else {
             return false;
         };

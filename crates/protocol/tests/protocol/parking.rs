@@ -156,3 +156,19 @@ fn a_block_commits_to_its_list_and_to_the_headers_that_it_parks() {
     ];
     assert!(block.is_consistent() && !forgeries.iter().any(FullBlock::is_consistent));
 }
+
+#[test]
+fn a_voter_with_a_small_store_counts_parked_batches_in_their_lanes_allowance_but_lets_empty_ones_pass()
+ {
+    for is_small in [false, true] {
+        let mut rules = rules();
+        rules.default_quota.unordered_bytes = 10;
+        let (mut solo, lane) = (Solo::with(rules), lane_of(1, &[0, 2]));
+        solo.disk.contents().is_small = is_small;
+        solo.order(&lane);
+        let (header, answers) = solo.offer(&lane[2].tip(), b"pay");
+        assert_eq!(answers.has_lane_vote(), !is_small);
+        assert!(solo.make_offer(empty_offer(child(&header))).has_lane_vote());
+        assert_eq!(solo.order(&lane_of(2, &[1])).has_lane_vote(), is_small);
+    }
+}

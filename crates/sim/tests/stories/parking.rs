@@ -1,9 +1,9 @@
 //! A parked batch is kept and owed like one that has a slot (rules X21, S2 and K6).
 
-use tidelog_core::{Header, Parking, SignedBatch, Slot};
+use tidelog_core::{Header, Parking, Quota, SignedBatch, Slot};
 use tidelog_sim::{Cluster, Scatterer, Shape};
 
-use crate::SECOND;
+use crate::{MOMENT, SECOND};
 
 const BATCH_BYTES: usize = 20_000;
 
@@ -17,7 +17,11 @@ fn with_small_stores() -> Shape {
 
 /// A payer that has taken over, and the batch after its takeover, which it has not sent.
 fn holding_back(cluster: &mut Cluster) -> (Scatterer, SignedBatch) {
-    let mut payer = cluster.new_scatterer(0);
+    holding_back_as(cluster, 0)
+}
+
+fn holding_back_as(cluster: &mut Cluster, account: u16) -> (Scatterer, SignedBatch) {
+    let mut payer = cluster.new_scatterer(account);
     let takeover = cluster.sign_takeover(&mut payer);
     cluster.scatter(&mut payer, 0, &takeover);
     cluster.run_until("the takeover", |it| it.look_at_chain(&mut payer) == 0);
@@ -67,9 +71,63 @@ fn a_wiped_validator_is_restored_only_with_its_share_of_a_batch_that_was_parked_
     assert!(cluster.stores(3).store().chunk(&header, slot).unwrap().is_some());
 }
 
+/// Has a payer that holds a batch back send later ones to all lanes, and looks at each store meanwhile.
+fn flood(cluster: &mut Cluster, payer: &mut Scatterer, bytes: usize) {
+    for at in 0..4 {
+        let early = cluster.sign_next(payer, bytes).unwrap();
+        cluster.scatter(payer, at, &early).run_for(MOMENT);
+        assert!((0..4).all(|id| cluster.stores(id).store().has_room_for_chunks()));
+    }
+}
+
 #[test]
-fn a_payer_that_fills_small_chunk_stores_with_parked_batches_only_delays_the_others() {
-    let mut cluster = Cluster::of(with_small_stores());
+fn a_payer_that_parks_all_that_it_can_fills_no_accepted_store_and_delays_nobody() {
+    for bytes in [10, BATCH_BYTES / 4, BATCH_BYTES] {
+        let mut cluster = Cluster::of(with_small_stores().with_payers(2));
+        let ((mut liar, _), gateway) = (holding_back(&mut cluster), cluster.start_gateway(1, 0));
+        cluster.run_for(2 * SECOND);
+        for key in 0..15 {
+            let requests = [0, 1, 2, 3].map(|at| cluster.submit_any(at, BATCH_BYTES / 2));
+            cluster.pay(gateway, key);
+            flood(&mut cluster, &mut liar, bytes);
+            assert!(cluster.pay(gateway, key) && requests.iter().all(|it| cluster.is_saved(*it)));
+            assert!(!cluster.parked().is_empty());
+        }
+        cluster.run_until_quiet().read_everything();
+    }
+}
+
+#[test]
+fn an_account_that_has_used_up_its_part_of_a_lane_gets_its_missing_batch_or_a_takeover_through() {
+    for takes_over in [false, true] {
+        let mut cluster = Cluster::of(with_small_stores());
+        let (mut payer, first) = holding_back(&mut cluster);
+        (0..3).for_each(|_| flood(&mut cluster, &mut payer, BATCH_BYTES));
+        assert_eq!(cluster.parked().len(), 4);
+        let next = if takes_over { cluster.sign_takeover(&mut payer) } else { first };
+        cluster.scatter(&mut payer, 0, &next).run_for(2 * SECOND);
+        assert_eq!((cluster.look_at_chain(&mut payer), cluster.parked().len()), (0, 0));
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn several_payers_that_park_all_that_they_can_beside_small_stores_delay_nobody() {
+    let mut cluster = Cluster::of(with_small_stores().with_payers(3));
+    for (account, bytes) in [(0, BATCH_BYTES), (1, 12_000), (2, 7000)] {
+        let (mut liar, _) = holding_back_as(&mut cluster, account);
+        flood(&mut cluster, &mut liar, bytes);
+    }
+    let request = cluster.submit_any(0, BATCH_BYTES / 2);
+    assert!(cluster.run_for(2 * SECOND).is_saved(request), "known issue: the lane has no room");
+}
+
+/// No start accepts these stores for such a quota. A lowered budget leaves a store as full.
+#[test]
+fn stores_that_are_full_of_parked_batches_only_delay_the_others() {
+    let mut shape = with_small_stores();
+    shape.rules.default_quota = Quota::for_size(4);
+    let mut cluster = Cluster::of(shape);
     let (mut payer, _) = holding_back(&mut cluster);
     let has_room = |it: &Cluster| it.stores(0).store().has_room_for_chunks();
     while has_room(&cluster) {

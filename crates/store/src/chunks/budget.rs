@@ -8,9 +8,10 @@
 //!
 //! Those two are a reserve: an eviction may copy one segment, and a restart in its midst another.
 //! Only unordered chunks cannot be evicted, so the budget must hold every lane's allowance of them.
-//! Then no lane, honest or not, can take the room of another.
+//! Then no lane, honest or not, can take the room of another. Nor can parked chunks be evicted, so a
+//! validator counts them in those allowances unless its budget holds them too.
 
-use tidelog_core::{Digest, Quota, Thresholds, chunk_size};
+use tidelog_core::{Digest, Quota, Room, Thresholds, chunk_size};
 
 use crate::{Settings, format::Draft};
 
@@ -55,12 +56,20 @@ impl Budget {
 impl Settings {
     /// Whether the chunk store can take another chunk while every lane fills its `quota`.
     pub fn has_room_for(&self, quota: Quota) -> bool {
+        self.has_room_beside(quota, Room { batches: 0, bytes: 0 })
+    }
+
+    /// The same while so much is `parked` too.
+    pub fn has_room_beside(&self, quota: Quota, parked: Room) -> bool {
         let (budget, thresholds) = (Budget::of(self), self.thresholds);
         let overhead = budget.charge(overhead(thresholds));
         let lane = quota.unordered_bytes.div_ceil(thresholds.k as u64)
             + (quota.unordered_batches() as u64 + 1) * overhead;
         // Eviction may leave up to a segment of ordered chunks behind.
-        let used = lane.saturating_mul(thresholds.n as u64).saturating_add(budget.segment_bytes);
+        let beside = parked.bytes.div_ceil(thresholds.k as u64)
+            + parked.batches as u64 * overhead
+            + budget.segment_bytes;
+        let used = lane.saturating_mul(thresholds.n as u64).saturating_add(beside);
         let largest_chunk = chunk_size(thresholds, quota.largest_batch() as u32) as u64 + overhead;
         let reserve = 4 * largest_chunk.max(budget.segment_bytes);
         used < budget.is_full_at() && used + reserve <= budget.ceiling()

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Digest, FullBlock, Header};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Quota, Room, Thresholds};
 use tidelog_protocol::{Storage, Unreadable, Write};
 
 #[derive(Clone, Default)]
@@ -19,6 +19,8 @@ pub struct Contents {
     pub chunks: Vec<Header>,
     pub chunk_losses: u64,
     pub is_full: bool,
+    /// Whether the chunk store cannot hold the accounts' rooms.
+    pub is_small: bool,
     pub is_copy: bool,
     pub reads_fail: bool,
 }
@@ -74,6 +76,10 @@ impl Storage for Disk {
 
     fn has_room_for_chunks(&self) -> bool {
         !self.contents().is_full
+    }
+
+    fn has_room_for_parking(&self, _: Thresholds, _: Quota, _: Room) -> bool {
+        !self.contents().is_small
     }
 
     fn is_copy(&self) -> bool {

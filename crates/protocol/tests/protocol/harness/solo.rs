@@ -132,7 +132,8 @@ impl Solo {
     }
 
     fn move_clocks(&mut self, wall: Timestamp, slept: Duration, is_confirmed: bool) {
-        let uptime = self.clock.map_or(Duration::ZERO, |(it, at)| it.uptime + (self.now - at)) + slept;
+        let uptime =
+            self.clock.map_or(Duration::ZERO, |(it, at)| it.uptime + (self.now - at)) + slept;
         let reading = ClockReading { wall, uptime, is_confirmed };
         self.clock = Some((reading, self.now));
         self.input(Input::Clock(reading));
