@@ -50,16 +50,13 @@ pub(crate) struct Stored {
     pin: Option<PayersPin>,
     /// The table of its newest block, which outlasts a deleted pin.
     accounts: Accounts,
-    /// Whether that block is of a later epoch than the founders', whose charter names the payers.
-    pub has_charter: bool,
 }
 
 impl Stored {
     pub fn read(store: &Store) -> tidelog_store::Result<Self> {
         let newest = store.blocks().newest()?;
-        let has_charter = newest.as_ref().is_some_and(|it| it.epoch() > 0);
         let accounts = newest.map(|it| it.accounts.clone()).unwrap_or_default();
-        Ok(Self { pin: store.payers_pin()?, accounts, has_charter })
+        Ok(Self { pin: store.payers_pin()?, accounts })
     }
 }
 
@@ -109,7 +106,7 @@ impl Binder {
     /// Goes on from the stored pin, unless that or the log forbids the payers in the cluster file.
     pub fn new(
         config: &Config,
-        Stored { pin: stored, accounts, .. }: Stored,
+        Stored { pin: stored, accounts }: Stored,
         store: Arc<Store>,
         mesh: Mesh,
         board: Arc<StatusBoard>,

@@ -276,10 +276,11 @@ async fn serve(
         let (port, board) = (port.clone(), board.clone());
         clients.spawn(async move { board.watch_catching_up(|| port.catch_up()).await });
     } else {
+        // Its newest block may already be the first of epoch 1, whose proof it must help to make again.
         let opened = store.clone();
         let pin =
             retry_on_disk(&board, move || payers::Stored::read(&opened), is_transient).await?;
-        if epochs.known().epoch() == 0 && !pin.has_charter {
+        if epochs.known().epoch() == 0 {
             let binder = Binder::new(config, pin, store.clone(), mesh.clone(), board.clone())?;
             tokio::spawn(payers::during_epoch_0(binder.run(), epochs.clone(), board.clone()));
         }

@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use tidelog_core::{BlockNumber, FullBlock};
+use tidelog_store::{FolderDisk, Store};
 
 use crate::harness::{Cluster, Process, until};
 
@@ -135,6 +139,49 @@ fn with_more_than_f_disks_gone_the_log_halts_and_the_survivors_can_export_it() {
     assert!((2..4).all(|node| cluster.status(node)["state"] == "recovering"));
 }
 
+fn store_of(cluster: &Cluster, node: usize) -> Store {
+    let config = tidelog_node::Config::load(&cluster.path(&cluster.config(node))).unwrap();
+    let disk = Arc::new(FolderDisk::open(config.data()).unwrap());
+    let archive = config.archive(disk.clone()).unwrap();
+    Store::open(disk, archive, config.store_opening()).unwrap().0
+}
+
+fn first_block_of_epoch_1(cluster: &Cluster, node: usize) -> Arc<FullBlock> {
+    let store = store_of(cluster, node);
+    let mut blocks = (1..).map_while(|it| store.blocks().get(BlockNumber(it)).unwrap());
+    blocks.find(|it| it.follows_handover()).unwrap()
+}
+
+/// The whole cluster is put back to before its first handover, witnesses included, so no peer has the proof.
+#[test]
+fn a_validator_that_has_the_first_block_of_epoch_1_votes_in_epoch_0_while_nobody_has_the_proof() {
+    let (mut cluster, backup) = (Cluster::running(4), tempfile::tempdir().unwrap());
+    let (folder, backup) = (cluster.path(""), backup.path());
+    let copy = |from: &Path, to: &Path| {
+        assert!(Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    };
+    cluster.submit(0, "pay alice 10");
+    (0..4).for_each(|node| cluster.kill(node));
+    copy(&folder, backup);
+    (0..4).for_each(|node| cluster.start(node));
+    fs::write(cluster.path("next.charter"), cluster.ok(&["charter", "draft"])).unwrap();
+    for node in 0..3 {
+        cluster.ok(&["charter", "approve", "next.charter", "--config", &cluster.config(node)]);
+    }
+    cluster.ok(&["charter", "submit", "next.charter", "approvals", "--timeout", "120s"]);
+    cluster.submit(0, "pay bob 10");
+    cluster.log(0);
+    (0..4).for_each(|node| cluster.kill(node));
+    let first_block = first_block_of_epoch_1(&cluster, 0);
+    fs::remove_dir_all(&folder).unwrap();
+    copy(backup, &folder);
+    store_of(&cluster, 3).blocks().backfill(&[first_block]).unwrap();
+
+    (0..4).for_each(|node| cluster.say_moved(node));
+    (0..4).for_each(|node| cluster.start(node));
+    cluster.until_voting(3);
+}
+
 /// A commit syncs its blocks before the journal, so a power cut can leave an epoch's first block without its proof.
 /// If no validator has stored that proof, they must all sign it again.
 #[test]
@@ -152,16 +199,8 @@ fn a_validator_whose_entry_into_an_epoch_was_cut_short_does_not_wait_for_the_pro
     (0..3).for_each(|node| _ = cluster.log(node));
     (0..3).for_each(|node| cluster.kill(node));
 
-    let [ahead, cut_short] = [0, 3].map(|node| {
-        let config = tidelog_node::Config::load(&cluster.path(&cluster.config(node))).unwrap();
-        let disk = std::sync::Arc::new(tidelog_store::FolderDisk::open(config.data()).unwrap());
-        let archive = config.archive(disk.clone()).unwrap();
-        tidelog_store::Store::open(disk, archive, config.store_opening()).unwrap().0
-    });
-    let mut blocks =
-        (1..).map_while(|it| ahead.blocks().get(tidelog_core::BlockNumber(it)).unwrap());
-    cut_short.blocks().backfill(&[blocks.find(|it| it.follows_handover()).unwrap()]).unwrap();
-    drop((ahead, cut_short));
+    let first_block = first_block_of_epoch_1(&cluster, 0);
+    store_of(&cluster, 3).blocks().backfill(&[first_block]).unwrap();
 
     cluster.start(3);
     until("it misses its peers", || cluster.logged(3).contains("it needs a quorum"));
