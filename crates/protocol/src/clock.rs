@@ -55,8 +55,21 @@ pub struct ClockDoubt {
     pub is_seconded: bool,
 }
 
+/// What a validator has believed so far. It goes by the machine's uptime, and so outlasts an orderer
+/// that a failed write has ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ClockMemory {
+    count: Option<Anchor>,
+    /// The count as it would be without the steps that it has lately believed unaided.
+    base: Option<Anchor>,
+    /// The wall clock that began the count, while that rests only on a head without a time.
+    unvouched: Option<Timestamp>,
+    /// That of the last look.
+    uptime: Duration,
+}
+
 /// A time, and the uptime at which it held.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Anchor {
     time: Timestamp,
     uptime: Duration,
@@ -77,14 +90,9 @@ fn agree(a: Timestamp, b: Timestamp) -> bool {
 pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
-    count: Option<Anchor>,
-    /// The count as it would be without the steps that it has lately believed unaided.
-    base: Option<Anchor>,
-    /// The wall clock that began the count, while that rests only on a head without a time.
-    unvouched: Option<Timestamp>,
+    pub memory: ClockMemory,
     /// What each peer has last named, and how old that was at most when it came.
     named: BTreeMap<ValidatorId, (Anchor, Duration)>,
-    uptime: Duration,
     wall: Timestamp,
     is_seconded: bool,
     head_time: Timestamp,
@@ -106,7 +114,7 @@ impl Clock {
         time: Option<Timestamp>,
         round_trip: Option<Duration>,
     ) {
-        let uptime = self.uptime;
+        let uptime = self.memory.uptime;
         match (time, round_trip.filter(|it| *it <= RECENT)) {
             (Some(time), Some(age)) => _ = self.named.insert(peer, (Anchor { time, uptime }, age)),
             (Some(_), None) => {}
@@ -130,24 +138,26 @@ impl Clock {
         let is_confirmed = std::mem::take(&mut reading.is_confirmed);
         let uptime = reading.uptime + env.now.saturating_sub(*read_at);
         let wall = Anchor { time: reading.wall, uptime: reading.uptime }.at(uptime);
-        if uptime > self.uptime + LONGEST_ABSENCE {
-            self.count = None;
+        if uptime > self.memory.uptime + LONGEST_ABSENCE {
+            self.memory.count = None;
         }
-        (self.uptime, self.wall) = (uptime, wall);
+        (self.memory.uptime, self.wall) = (uptime, wall);
 
         let fits_the_log =
             |wall| head.time().is_some_and(|time| wall <= time.plus(LONGEST_ABSENCE));
         // The time of an unchecked block may be a liar's, and of any age.
         let is_checked = head.timing.is_some_and(|it| it.checked);
-        if let Some(first) = self.unvouched.take_if(|first| is_checked || fits_the_log(*first)) {
-            self.count = self.count.filter(|_| fits_the_log(first));
+        if let Some(first) =
+            self.memory.unvouched.take_if(|first| is_checked || fits_the_log(*first))
+        {
+            self.memory.count = self.memory.count.filter(|_| fits_the_log(first));
         }
 
         let count = self.count();
         // The log's time is never ahead of a right clock, so such a count began at a wrong one.
         let has_no_count = count.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
         let asks_the_log = has_no_count && is_known;
-        let base = self.base.filter(|_| count.is_some()).map(|it| it.at(uptime));
+        let base = self.memory.base.filter(|_| count.is_some()).map(|it| it.at(uptime));
         let is_near_base = |time| base.is_some_and(|base| agree(base, time));
         // Clocks that creep ahead together are each within a minute of the others' last word. So
         // only peers that are already beyond the base can vouch for leaving it.
@@ -157,15 +167,15 @@ impl Clock {
         let is_vouched = is_confirmed || (asks_the_log && fits_the_log(wall)) || is_named;
         let is_blind = asks_the_log && head.time().is_none();
         if is_vouched || is_blind {
-            self.unvouched = (!is_vouched).then_some(wall);
+            self.memory.unvouched = (!is_vouched).then_some(wall);
         }
         let is_small_step = is_near_base(wall) && count.is_some_and(|count| agree(count, wall));
         let believes = is_vouched || is_blind || is_small_step;
         if believes {
-            self.count = Some(Anchor { time: wall, uptime });
-            let is_old = self.base.is_some_and(|it| uptime >= it.uptime + STEPS_ADD_UP_FOR);
+            self.memory.count = Some(Anchor { time: wall, uptime });
+            let is_old = self.memory.base.is_some_and(|it| uptime >= it.uptime + STEPS_ADD_UP_FOR);
             if is_confirmed || is_old || !is_near_base(wall) {
-                self.base = self.count;
+                self.memory.base = self.memory.count;
             }
         }
         let is_seconded = |count| self.peers_name(env, |named| agree(named, count));
@@ -173,13 +183,13 @@ impl Clock {
     }
 
     fn count(&self) -> Option<Timestamp> {
-        self.count.map(|it| it.at(self.uptime))
+        self.memory.count.map(|it| it.at(self.memory.uptime))
     }
 
     /// What the peers' clocks show at least, going by their recent answers, with the round trips.
     fn peers(&self) -> impl Iterator<Item = (Timestamp, Duration)> {
-        let recent = self.named.values().filter(|(it, _)| self.uptime <= it.uptime + RECENT);
-        recent.map(|(it, round_trip)| (it.at(self.uptime), *round_trip))
+        let recent = self.named.values().filter(|(it, _)| self.memory.uptime <= it.uptime + RECENT);
+        recent.map(|(it, round_trip)| (it.at(self.memory.uptime), *round_trip))
     }
 
     /// Whether f + 1 peers name a time that `fits`.
@@ -270,7 +280,7 @@ impl Clock {
 
     /// What it says in answer to a ping.
     pub fn report(&self, now: Duration) -> ClockReport {
-        let time = self.believed().filter(|_| self.unvouched.is_none());
+        let time = self.believed().filter(|_| self.memory.unvouched.is_none());
         ClockReport { time, beat: self.highest_beat(now) }
     }
 }

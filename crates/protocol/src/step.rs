@@ -11,7 +11,7 @@ use tidelog_core::{
 };
 
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
-use crate::clock::{ClockDoubt, ClockReading};
+use crate::clock::{ClockDoubt, ClockMemory, ClockReading};
 use crate::wire::{
     DispersalMessage, FeedAnswer, FeedRequest, Message, SharedBarrier, WitnessStamp,
 };
@@ -101,6 +101,8 @@ pub enum Input {
     Covered(WitnessStamp, Duration),
     /// What the machine's clocks show. Until the first of these, the clock is in doubt (rule T4).
     Clock(ClockReading),
+    /// What the process's last orderer had in its [summary](Summary::clock_memory). It comes before any reading.
+    ClockMemory(ClockMemory),
     /// For this long, more input has always been waiting when a poll was over. It affects only speed (rule V8).
     Busy(Duration),
     /// The mesh's estimates, in bytes a second. They affect only speed.
@@ -459,6 +461,8 @@ pub struct Summary {
     pub clock_doubt: Option<ClockDoubt>,
     /// By how much its wall clock is surely ahead of those of f + 1 peers, or if negative, behind.
     pub clock_ahead_ms: i64,
+    /// What the next orderer of this process must know of the clock.
+    pub clock_memory: ClockMemory,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,

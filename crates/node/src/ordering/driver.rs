@@ -137,6 +137,9 @@ struct Driver {
 
 impl Driver {
     async fn run(&mut self) -> Result<Infallible, Failed> {
+        if let Some(last) = self.board.summary() {
+            self.handle(Input::ClockMemory(last.clock_memory));
+        }
         self.hear_witness();
         loop {
             self.missed_handover().into_iter().for_each(|it| self.handle(Input::Handover(it)));

@@ -310,6 +310,7 @@ impl Ordering for Follower {
             beat: head.beat(),
             clock_doubt: None,
             clock_ahead_ms: 0,
+            clock_memory: Default::default(),
             restore_block: Some(BlockNumber(0)),
             ordered: head.end_slot(),
             restore_to: Slot(0),

@@ -468,6 +468,7 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) | Input::Clock(_) => {}
+            Input::ClockMemory(memory) => cx.clock.memory = memory,
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }
@@ -565,6 +566,7 @@ impl Ordering for Orderer {
             beat: head.block.beat(),
             clock_doubt: self.cx.clock.doubt(),
             clock_ahead_ms: self.cx.clock.ahead_ms(env),
+            clock_memory: self.cx.clock.memory,
             restore_block: self.recovery.restore_block(head),
             restore_to: self.recovery.restore_to(&self.ledger),
             chunk_losses: self.recovery.chunk_losses(),

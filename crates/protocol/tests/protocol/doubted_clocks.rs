@@ -91,6 +91,15 @@ fn a_leap_is_never_believed_for_lasting_and_the_doubt_ends_when_it_is_taken_back
 }
 
 #[test]
+fn a_failed_write_neither_ends_a_doubt_nor_begins_one() {
+    let (mut leapt, mut stalled) = (stepped_to(noon().plus(20 * MINUTE)), stepped_to(noon()));
+    (0..3).for_each(|_| stalled.suspend(20 * MINUTE));
+    leapt.resume();
+    stalled.resume();
+    assert_eq!([&leapt, &stalled].map(doubts), [true, false]);
+}
+
+#[test]
 fn a_start_believes_a_clock_that_is_at_most_30_minutes_ahead_of_the_log() {
     assert!(!doubts(&started_at(noon().plus(30 * MINUTE))));
     let doubt = started_at(noon().plus(30 * MINUTE + SECOND)).summary().clock_doubt;

@@ -75,7 +75,15 @@ impl Solo {
         self.wait(MOMENT)
     }
 
-    /// The same, with another cluster file.
+    /// Replaces its orderer within one process, as after a failed write.
+    pub fn resume(&mut self) {
+        let memory = self.summary().clock_memory;
+        self.orderer = start(&self.setup, self.now, &self.disk).unwrap();
+        self.input(Input::ClockMemory(memory));
+        self.wait(MOMENT);
+    }
+
+    /// The same as a restart, with another cluster file.
     pub fn restart_with(&mut self, rules: Rules) -> Answers {
         self.setup.verifier = verifier(rules);
         self.restart()
