@@ -47,6 +47,8 @@ pub(crate) struct Owner {
     launched: BatchId,
     /// The generation that a restart will not extend, since its disk may lack the last headers.
     closed_to_restarts: Option<Generation>,
+    /// Whether batches that it has forgotten could still be ordered, at the last look.
+    may_have_forgotten: bool,
 }
 
 struct Sealed {
@@ -92,6 +94,11 @@ struct Sending {
 impl Sealed {
     fn is_own(&self) -> bool {
         matches!(self.origin, Origin::Own { .. })
+    }
+
+    /// Whether it has transactions that were submitted to this validator.
+    fn is_accepted(&self) -> bool {
+        self.is_own() && self.signed.header.length > 0
     }
 
     /// Whether it is a signed batch that a handover has voided, and that the new epoch would vote for.
@@ -174,6 +181,7 @@ impl Owner {
             tip: tip.filter(|tip| whole && tip.generation == generation && tip.height.0 > 0),
             launched: BatchId { generation, ..BatchId::default() },
             closed_to_restarts: None,
+            may_have_forgotten: false,
         };
         owner.note_passed(cx, head);
         owner.charter = owner.live().filter_map(|it| it.signed.header.charter()).last();
@@ -288,7 +296,10 @@ impl Owner {
             // This copy is stale, but its client wants to know what becomes of the other.
             match header.payer().and_then(|it| parked_copy(&it)) {
                 Some(copy) => self.settle_as_parked(cx, header.tip(), &copy),
-                None => slots.extend(self.settle_batch(cx, slot, header).then_some(slot)),
+                None => slots.extend(
+                    (self.settle_batch(cx, slot, header) || self.settle_copy(cx, slot, header))
+                        .then_some(slot),
+                ),
             }
         }
         for own in block.parking.list().iter().filter(|it| it.tip.lane == me) {
@@ -330,6 +341,27 @@ impl Owner {
             Some(Origin::Carried(None)) | None => {}
         }
         true
+    }
+
+    /// Settles an accepted batch that it has sealed again as `header`, in a history that its disk has
+    /// lost. Says whether there was one.
+    fn settle_copy(&mut self, cx: &mut Context, slot: Slot, header: &Header) -> bool {
+        let is_plain = header.length > 0 && header.is_plain() && Lease::of(&header.nonce).is_none();
+        let is_copied = |it: &Header| it.root == header.root && it.generation < header.generation;
+        let original = is_plain.then(|| self.accepted().map(|it| it.0).find(is_copied)).flatten();
+        original.is_some_and(|original| self.settle_batch(cx, slot, &original))
+    }
+
+    /// Calls no accepted batch void while the lane `may_have_forgotten` batches, any of which may be
+    /// its copy. It must then be searched for up to the `head` at which that ends (rule K5).
+    pub fn await_copies(&mut self, may_have_forgotten: bool, head: BlockNumber) {
+        if std::mem::replace(&mut self.may_have_forgotten, may_have_forgotten) || may_have_forgotten
+        {
+            let accepted = self.unordered.values_mut().filter(|it| it.is_accepted());
+            for passed in accepted.filter_map(|it| it.passed.as_mut()) {
+                *passed = head.plus(may_have_forgotten.into());
+            }
+        }
     }
 
     fn settle_own(&self, cx: &mut Context, slot: Slot, header: &Header, barrier: Option<Barrier>) {
@@ -442,7 +474,7 @@ impl Owner {
 
     /// The accepted batches that it has not seen ordered, oldest first, each with a block up to which it is not.
     pub fn accepted(&self) -> impl Iterator<Item = (Header, BlockNumber)> {
-        let own = self.unordered.values().filter(|it| it.is_own() && it.signed.header.length > 0);
+        let own = self.unordered.values().filter(|it| it.is_accepted());
         own.map(|it| (it.signed.header, it.searched))
     }
 

@@ -28,6 +28,7 @@ use crate::step::{
 };
 use crate::wire::{
     Decision, DispersalMessage, Fits, LedgerMessage, LinkMessage, Message, Record, RecoveryMessage,
+    Restoration,
 };
 
 /// A validator repeats its newest ack after this long without a block, and its certificates after
@@ -347,6 +348,11 @@ impl Orderer {
             self.owner.refuse_waiting(&mut self.cx);
         }
         if !self.has_seat() {
+            // A leaver gets no blocks in which to search for the copies of its batches (rule H14).
+            if self.recovery.is_disk_old() {
+                let roots = Vec::from_iter(self.owner.accepted().map(|(it, _)| it.root));
+                roots.into_iter().for_each(|root| self.owner.forget(&mut self.cx, root));
+            }
             return;
         }
         self.fetch_lost_head();
@@ -357,6 +363,7 @@ impl Orderer {
         self.look_at_clock();
         self.charge_parking();
         let (head, restoration) = (self.head(), self.recovery.restoration());
+        self.owner.await_copies(matches!(restoration, Restoration::Unfenced(_)), head);
         let is_in_doubt = self.cx.clock.believed().is_none();
         if is_in_doubt {
             self.owner.refuse_transactions(&mut self.cx, Refusal::ClockInDoubt);

@@ -42,6 +42,8 @@ pub(crate) struct Recovery {
     is_copy: bool,
     /// How often a forgotten stamp has begun a recovery.
     pub disk_was_old: u64,
+    /// Whether one has since it last took part.
+    is_disk_old: bool,
 }
 
 enum Phase {
@@ -108,6 +110,7 @@ impl Recovery {
             sure: [cx.me()].into_iter().collect(),
             is_copy,
             disk_was_old: 0,
+            is_disk_old: false,
         };
         if horizon.is_none() || !records_intact {
             recovery.recover(cx, "its disk is empty or damaged");
@@ -133,6 +136,11 @@ impl Recovery {
     pub fn on_head_fetched(&mut self, cx: &mut Context) {
         self.lost_head = None;
         self.end_checking(cx);
+    }
+
+    /// Whether its disk has been exposed as old, and it has accepted nothing since.
+    pub fn is_disk_old(&self) -> bool {
+        self.is_disk_old
     }
 
     pub fn awaits_witness(&self) -> bool {
@@ -432,6 +440,7 @@ impl Recovery {
                 return self.counter.raise(cx, stamp.counter);
             }
             self.disk_was_old += 1;
+            self.is_disk_old = true;
             self.recover(
                 cx,
                 "its disk is older than what it has told them, or another process has used its key",
@@ -506,7 +515,7 @@ impl Recovery {
         if std::mem::take(&mut self.is_copy) {
             cx.write(Write::Bind);
         }
-        self.phase = Phase::Beyond(horizon);
+        (self.phase, self.is_disk_old) = (Phase::Beyond(horizon), false);
         cx.broadcast(RecoveryMessage::Resend);
     }
 
