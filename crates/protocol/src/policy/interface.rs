@@ -454,13 +454,16 @@ impl Policy {
         if let Some(newest) = views.last().filter(|_| self.tuning.leader_last != Some(false)) {
             self.offers.leader = Some(newest.leaders[0]);
         }
-        for it in views.iter().filter(|it| it.view > View(0) && it.instance > self.outage.stale) {
-            // A leader that withdraws in time is not at fault.
-            if self.complaints.covers(env, 0, it.instance) {
-                self.leader_election.on_failure(env, it.instance, it.leaders[0]);
-                self.early_tips.pause(env);
-            } else {
-                self.early_tips.on_withdrawn(env);
+        for it in views.iter().filter(|it| it.instance > self.outage.stale) {
+            // A leader that withdraws in time is not at fault. Its successor proposes in the very
+            // poll that opens its view, and must have lost its trust in owners by then.
+            match self.complaints.covers(env, 0, it.instance) {
+                true if it.view > View(0) => {
+                    self.leader_election.on_failure(env, it.instance, it.leaders[0]);
+                    self.early_tips.pause(env);
+                }
+                false if it.view > View(0) || it.has_stopped => self.early_tips.on_withdrawn(env),
+                _ => {}
             }
         }
         let awaited = views.first().filter(|it| env.rules.has_leader(it.view));
