@@ -182,7 +182,10 @@ impl World {
                 if process.pipeline.unsynced.is_empty() =>
             {
                 host.rolled_back = false;
-                host.witness.on_recovering()
+                // What it said before it knew may still wait for a write of its witness.
+                if process.pipeline.covering.is_none() {
+                    host.witness.on_recovering()
+                }
             }
             Some(VotingState::Recovering { horizon: Some(it) }) => {
                 self.truth.on_horizon(host.id, host.epoch_number(), it)
@@ -272,6 +275,9 @@ impl World {
         let due_now = pipeline.covered.take_if(|_| pipeline.awaits_cover);
         due_now.into_iter().for_each(|it| self.tell_orderer(host, it));
         self.release_what_is_due(host);
+        if !self.hosts[host].witness_time.is_zero() {
+            self.see_if_it_recovers(host);
+        }
     }
 
     fn halt(&mut self, host: HostId, error: &Error) {
