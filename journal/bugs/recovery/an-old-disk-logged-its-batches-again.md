@@ -23,8 +23,8 @@ A leaver gets no blocks, so it gives its batches up once its disk is exposed, wh
 After a recovery, a batch that really is void waits for the fence, which is a few blocks later.
 
 ## What remains
-By reading, the copy is still missed in three cases, all of which need a disk that is put back. The number of seats has changed in the lost history, which gives the copy another root.
-A leaver hands on before its witness has answered, or restarts between that answer and the news that it has left. Or nothing exposes the disk until it has sealed again.
+The copy is still missed if the number of seats has changed in the lost history, since it then has another root. That is a known issue with an expected failure.
+By reading, it is also missed by a leaver that hands on before its witness has answered, or restarts between that answer and the news that it has left, and by a disk that nothing exposes until it has sealed again.
 
 ## Test
 `an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_anew`.

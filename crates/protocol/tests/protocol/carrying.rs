@@ -310,3 +310,19 @@ fn a_batch_that_was_checked_under_other_payers_is_not_sealed() {
     let digest = hand(&mut solo, STREAM, &signed(0, &[]));
     assert_eq!(news(&solo.wait(MOMENT)), [CarryNews::Dropped(digest, DropReason::Invalid)]);
 }
+
+/// Two orderers with one history stand for a process and its snapshot, whose witness takes no more stamps.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_process_that_is_resumed_from_a_snapshot_offers_no_second_header_for_a_height() {
+    let [original, resumed] = [false, true].map(|is_resumed| {
+        let mut solo = Solo::with(rules());
+        hand(&mut solo, STREAM, &signed_at(noon(), 0, &[b"before the snapshot"]));
+        solo.wait(MOMENT);
+        solo.witness_hangs = is_resumed;
+        hand(&mut solo, STREAM, &signed_at(noon(), 1 + u64::from(is_resumed), &[b"after it"]));
+        solo.wait(MOMENT).offered().into_iter().find(|it| it.height.0 == 3)
+    });
+    assert!(original.is_some());
+    assert!(resumed.is_none_or(|it| Some(it) == original), "known issue: voters will accuse it");
+}

@@ -304,22 +304,37 @@ fn power_cuts_and_failed_writes_never_make_a_disk_look_old_or_copied() {
     }
 }
 
-/// The backup has an accepted batch, which a handover then voids. So it is sealed again, and saved.
+/// How often a transaction is in the log after a backup with its accepted batch has been put back. A handover
+/// to so many `seats` has voided that batch, so it was sealed again and saved, and `then` more has happened.
+fn copies_after_an_old_disk(seats: usize, then: fn(&mut Cluster)) -> usize {
+    let mut cluster = Cluster::of(Shape { hands_over: true, spares: 1, ..four(true) });
+    let request = cluster.lose(|it| it.to.0 == 3 && it.is_lane_vote()).submit_any(3, 100);
+    assert!(cluster.run_for(SECOND).outcome(request).accepted.is_some());
+    let (backup, mut terms) = (IN_PLACE(cluster.kill(3).disk(3)), cluster.draft());
+    if seats != 4 {
+        cluster.resize(seats, &mut terms);
+    }
+    cluster.release().hand_over(0, &terms).start(3).run_for(10 * SECOND);
+    assert_eq!(cluster.positions_of(request).len(), 1);
+    then(&mut cluster);
+    cluster.roll_back(3, backup).start(3).run_for(60 * SECOND);
+    assert_eq!(cluster.summary(3).disk_was_old, 1);
+    cluster.positions_of(request).len()
+}
+
 #[test]
 fn an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_anew() {
-    for (idle, leaves) in [(0, false), (300, false), (0, true)] {
-        let mut cluster = Cluster::of(Shape { hands_over: true, spares: 1, ..four(true) });
-        let request = cluster.lose(|it| it.to.0 == 3 && it.is_lane_vote()).submit_any(3, 100);
-        assert!(cluster.run_for(SECOND).outcome(request).accepted.is_some());
-        let (backup, terms) = (IN_PLACE(cluster.kill(3).disk(3)), cluster.draft());
-        cluster.release().hand_over(0, &terms).start(3).run_for((10 + idle) * SECOND);
-        assert_eq!(cluster.positions_of(request).len(), 1);
-        if leaves {
-            let mut terms = cluster.draft();
-            cluster.enrol(3, &mut terms).hand_over(0, &terms).run_for(10 * SECOND);
-        }
-        cluster.roll_back(3, backup).start(3).run_for(60 * SECOND);
-        assert_eq!(cluster.summary(3).disk_was_old, 1);
-        assert_eq!(cluster.positions_of(request).len(), 1, "after {idle} s, leaving: {leaves}");
-    }
+    let falls_far_behind = |it: &mut Cluster| _ = it.run_for_blocks(0, 300);
+    let leaves = |it: &mut Cluster| {
+        let mut terms = it.draft();
+        it.enrol(3, &mut terms).hand_over(0, &terms).run_for(10 * SECOND);
+    };
+    let histories: [fn(&mut Cluster); 3] = [|_| {}, falls_far_behind, leaves];
+    assert_eq!(histories.map(|then| copies_after_an_old_disk(4, then)), [1; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_for_more_seats() {
+    assert_eq!(copies_after_an_old_disk(5, |_| {}), 1, "known issue: the copy has another root");
 }
