@@ -31,6 +31,11 @@ filled. It is due once the journal or the memory takes three times the pending b
 It waits until it recalls no batch. A healthy writer has such waste for a moment after each large
 burst, and would otherwise take its own chain over. No waste grows while the oldest key is in an
 unanswered batch, since another's batch kills that, and an outage no longer adds entries for the clock.
+What a burst has left in the oldest file stays until its unanswered batches have counted.
+
+More seeds of the property test showed that settled files went only with the next entry, which an outage
+puts off, and that a power cut can bring deleted ones back. I first blamed the unanswered batches and
+loosened the bound, which changed nothing, and is undone. A start now deletes such files.
 
 ## Reading on
 
@@ -60,3 +65,26 @@ entry counts the changes before it, and after a gap in that count no earlier key
 A start rewrites the label first, so earlier releases refuse the folder by its format. They would
 otherwise delete the journal's files, in which they find no entry. Files of formats 1 and 2 are read as
 they are, and go once their keys have. No conversion needs room.
+
+## What it costs
+
+`cargo bench -p tidelog --bench gateway -- --seconds 7 --warm-up 3` ran four times on each side,
+alternately, on 32 cores of an AMD EPYC. The later side also has the new ages of keys and the rule for
+reused keys. Other tenants slowed two runs of each side. These are medians, with ranges.
+
+| | before | after |
+| --- | --- | --- |
+| 250 bytes over gRPC, payments a second | 193,000 (164,000 to 221,000) | 188,000 (148,000 to 215,000) |
+| the same, µs of the gateway for each | 9.5 (9.0 to 10.7) | 9.8 (8.6 to 11.0) |
+| 250 bytes over HTTP with `--open 4000`, a second | 25,400 (18,000 to 28,400) | 24,500 (21,100 to 26,600) |
+| 20 KB with `--group 10 --open 200`, a second | 5,000 (4,600 to 6,200) | 5,700 (5,200 to 6,100) |
+| the same, µs of the paying thread for each | 108 (98 to 118) | 114 (108 to 117) |
+
+Every median is within the earlier range, so any cost is below this noise. In the quiet runs, the paying
+thread took about 10 µs more for 20 KB, which is probably the parity.
+
+| on real processes | 0.4.0 | now |
+| --- | --- | --- |
+| memory after cancellations in a list of 100 | over 3 GB after five | 46 MB after eight |
+| folder and memory after 150 cancellations among 10,000 lines | 1.1 GB and 2.5 GB | 3 MB and 74 MB |
+| folder in an outage, with 200 payments and cancellations a second | 100 MB within a minute | 7 MB after 90 s |

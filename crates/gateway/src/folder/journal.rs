@@ -64,6 +64,13 @@ impl Journal {
                 files.remove(&path)?;
             }
         }
+        // A power cut can bring settled files back. The newest one shows that they are settled.
+        while closed.len() > 1
+            && let Some(settled) =
+                closed.pop_front_if(|it| it.next_number <= replay.progress.first_pending)
+        {
+            files.remove(&numbered(FOLDER, settled.number))?;
+        }
         let journal = Self {
             files: files.clone(),
             owner,

@@ -361,7 +361,9 @@ impl Folder {
         // A history keeps the clock too, so an outage adds nothing to a journal that cannot shrink.
         let keeps_clock = pending.is_empty() || self.history.is_none();
         let is_due = keeps_clock && now >= self.journal.clock() + CLOCK_STEP;
-        if is_due || self.journal.lags(pending, absent_before) {
+        // Settled files go only with an entry.
+        let frees = pending.is_empty() && self.journal.bytes() > WASTE * self.segment_bytes();
+        if is_due || frees || self.journal.lags(pending, absent_before) {
             self.journal.write(now, pending, absent_before, self.segment_bytes());
         }
         self.journal.catch_up(pending);

@@ -168,7 +168,7 @@ impl Story {
 
 #[test]
 fn any_payments_lists_cancellations_outages_restarts_and_takeovers_take_little_room() {
-    for seed in 0..std::env::var("SEEDS").map_or(20, |it| it.parse().unwrap()) {
+    for seed in 0..std::env::var("SEEDS").map_or(80, |it| it.parse().unwrap()) {
         println!("seed {seed}");
         let mut story = Story::new(seed);
         for _ in 0..150 {
