@@ -27,6 +27,8 @@ struct Archived {
     app: App,
     gateway: Option<Process>,
     answers: Vec<Value>,
+    /// The slot of the last payment to anybody.
+    last: u64,
     runtime: Runtime,
 }
 
@@ -47,7 +49,17 @@ impl Archived {
         cluster.start_all();
         let ((gateway, app), runtime) = (start(&cluster, &[]), Runtime::new().unwrap());
         let (nodes, gateway) = (4 + mirrors * (1 + shards), Some(gateway));
-        Self { cluster, nodes, keepers, objects, app, gateway, answers: Vec::new(), runtime }
+        Self {
+            cluster,
+            nodes,
+            keepers,
+            objects,
+            app,
+            gateway,
+            answers: Vec::new(),
+            last: 0,
+            runtime,
+        }
     }
 
     /// Pays payer-1 so many times, and somebody else in between.
@@ -56,7 +68,9 @@ impl Archived {
             let key = format!("invoice-{}", self.answers.len());
             let pay = self.app.pay(&key, "?to=payer-1&topic=payer-1", &key);
             self.answers.push(self.runtime.block_on(pay));
-            self.runtime.block_on(self.app.pay(&format!("not-{key}"), "?topic=other", "other"));
+            let key = format!("not-{key}");
+            let other = self.runtime.block_on(self.app.pay(&key, "?topic=other", "other"));
+            self.last = position(&other).slot.0;
         }
     }
 
@@ -80,8 +94,7 @@ impl Archived {
                 spans.push(parts[4].parse::<u64>().unwrap()..=parts[5].parse().unwrap());
             }
         }
-        let last = position(self.answers.last().unwrap()).slot.0;
-        (0..=last).all(|slot| spans.iter().any(|it| it.contains(&slot)))
+        (0..=self.last).all(|slot| spans.iter().any(|it| it.contains(&slot)))
     }
 
     fn until_the_mirror_has(&self, proofs: &[&str]) {
@@ -300,34 +313,44 @@ fn a_read_fails_on_any_pack_that_a_copy_lacks_and_passes_once_the_copy_is_finish
         archived.pay(2);
         archived.until_the_mirror_has(&["proofs"]);
     }
+    let last = archived.last;
+    let is_idle =
+        |pack: &str| pack.split(['/', '-']).rev().nth(2).unwrap().parse::<u64>().unwrap() > last;
+    until("a pack of each kind has only the empty slots of an idle log", || {
+        let names = archived.objects.all();
+        let has = |section| names.keys().any(|it| it.starts_with(section) && is_idle(it));
+        has("4/log/") && has("4/proofs/")
+    });
     archived.switch_off();
     let offline = archived.serve(&[MIRROR]);
     let read = |from: &str| {
-        let words = ["read", PAYEES_KEYS, "--from", from, "--offline", &offline.via];
+        let words = ["read", "--sealed", "--from", from, "--offline", &offline.via];
         let done = archived.cluster.run(&words, b"");
         let [out, said] = [done.stdout, done.stderr].map(|it| String::from_utf8(it).unwrap());
-        done.status.success().then_some((payments_in(&out).len(), said))
+        let end = said.split([' ', '.']).find(|it| it.parse::<u64>().is_ok());
+        done.status.success().then(|| (out.lines().count(), end.unwrap().to_owned()))
     };
-    let (whole, mut failures) = (read("0"), 0);
+    let (whole, mut failures) = (read("0").unwrap(), 0);
+    assert_eq!(whole.0, 8);
     let packs = ["log", "proofs"].map(|it| format!("copy/4/{it}/000000/000"));
     let packs = packs.iter().flat_map(|it| fs::read_dir(archived.cluster.path(it)).unwrap());
     for pack in Vec::from_iter(packs.map(|it| it.unwrap().path())) {
         let bytes = fs::read(&pack).unwrap();
         fs::remove_file(&pack).unwrap();
         let without = read("0");
+        assert!(without.is_some() || !is_idle(pack.to_str().unwrap()), "{pack:?}");
+        if let Some((_, end)) = &without {
+            assert_eq!(read(end), Some((0, end.clone())), "{pack:?}");
+        }
         fs::write(&pack, &bytes[..bytes.len() / 8]).unwrap();
-        // Another pack may have the same slots.
         for outcome in [without, read("0")] {
-            assert!(outcome.is_none() || outcome == whole, "{pack:?}: {outcome:?}");
+            assert!(outcome.as_ref().is_none_or(|it| it.0 == 8), "{pack:?}: {outcome:?}");
             failures += usize::from(outcome.is_none());
         }
         fs::write(&pack, bytes).unwrap();
-        assert_eq!(read("0"), whole, "{pack:?}");
+        assert_eq!(read("0").as_ref(), Some(&whole), "{pack:?}");
     }
-    let (payments, said) = whole.unwrap();
-    assert!(payments == 4 && failures >= 4, "{payments} payments, {failures} failures");
-    let end = said.split([' ', '.']).find(|it| it.parse::<u64>().is_ok()).unwrap();
-    assert_eq!(read(end), Some((0, said.clone())));
+    assert!(failures >= 4, "{failures}");
 }
 
 #[test]

@@ -88,6 +88,16 @@ impl History {
         })
     }
 
+    /// Whether every slot from `first` on that the archives show is known to have no transaction.
+    /// An idle log gets such slots too, and their batches and proofs are uploaded seconds apart.
+    pub(super) fn is_empty_from(&self, first: Slot) -> bool {
+        (first.0..self.furthest.0).map(Slot).all(|slot| {
+            let proven = self.block_of(slot).ok().and_then(|it| it.full.header(slot).copied());
+            let header = proven.or_else(|| self.copy.entry(slot, |it| Some(it.header)).ok()?);
+            header.is_some_and(|it| it.count == 0)
+        })
+    }
+
     /// What proves the contents of `slot`, given its `header`, and the batch unless that is invalid.
     pub(super) fn judge(
         &self,

@@ -35,6 +35,8 @@ pub(super) struct Pages {
     topic: Option<Bytes>,
     next: Slot,
     end: Slot,
+    /// Whether the reader named that end, so that the read must not end sooner.
+    is_end_named: bool,
     is_first: bool,
     /// What is left of the chain, and whether its blocks and acks have yet to be sent.
     chain: VecDeque<ProvenBlock>,
@@ -61,6 +63,7 @@ impl Pages {
             history,
             topic,
             next: Slot(from),
+            is_end_named: until > 0,
             is_first: true,
             chain: VecDeque::new(),
             is_chain_new: false,
@@ -82,6 +85,8 @@ impl Pages {
         match filled {
             // What was read before the failure is sent first.
             Err(_) if !is_empty => {}
+            Err(Rejection::NotFound(_))
+                if !self.is_end_named && self.history.is_empty_from(from) => {}
             Err(Rejection::NotFound(why)) if from > self.history.slots.start => {
                 let remedy = "a period that ends earlier can be read with --until";
                 return Err(Rejection::NotFound(format!("{why}; {remedy}")));
