@@ -82,3 +82,13 @@ def test_a_list_does_not_pass_for_a_topic():
             list(Gateway(gateway).read(topic=["bob"]))
         with pytest.raises(TypeError, match="one string"):
             Gateway(gateway).pay("invoice", b"10", topics=[["bob"]])
+
+
+def test_a_gateway_that_knows_no_deadlines_is_sent_no_payment_with_one():
+    asked = []
+    with (
+        http_port(lambda path: asked.append(path) or SAVED) as gateway,
+        pytest.raises(Refused, match="knows no deadlines"),
+    ):
+        Gateway(gateway).pay("invoice", b"10", not_after="2027-01-09T23:14:12.000Z")
+    assert asked == ["/openapi.json"]

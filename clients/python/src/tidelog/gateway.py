@@ -117,6 +117,7 @@ class Gateway:
     ):
         address = address if "://" in address else f"{'https' if tls else 'http'}://{address}"
         self._port, self._timeout = Port(address, token, tls, timeout), timeout
+        self._has_deadlines = False
 
     def pay(
         self,
@@ -164,6 +165,7 @@ class Gateway:
 
         headers = {"Idempotency-Key": _in_header(key).decode("latin-1")}
         if (deadline := in_rfc_3339(not_after)) is not None:
+            self._require_deadlines()
             headers["Tidelog-Not-After"] = deadline
         return self._port.ask(path.rstrip("?"), paid, data, headers, key=key)
 
@@ -267,6 +269,20 @@ class Gateway:
         terms = {"payer": payer, "since": in_rfc_3339(since)}
         pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, on_unreadable)
         return pager.follow(self._timeout)
+
+    def _require_deadlines(self) -> None:
+        """A gateway that does not know the header would ignore it, and pay however late."""
+        try:
+            self._has_deadlines = self._has_deadlines or self._port.ask(
+                "/openapi.json", lambda text: b"Tidelog-Not-After" in text, parse=bytes
+            )
+        except Refused:
+            # A proxy may pass only the paths of payments.
+            return
+        if not self._has_deadlines:
+            raise Refused(
+                400, "this gateway knows no deadlines; upgrade it, or give no `not_after`"
+            )
 
     def _refuse_if_paid_in_latin_1(self, key: str, data: bytes) -> None:
         """Earlier versions sent a key in Latin-1, and so paid "Ã©" under the key "é"."""

@@ -17,6 +17,9 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use tonic::metadata::AsciiMetadataValue;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
 use tonic::{Code, Request, Response, Status};
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 
 use crate::dev;
 
@@ -73,6 +76,7 @@ impl Args for Address {
 pub(super) struct Gateway {
     url: String,
     stub: GatewayClient<Channel>,
+    schema: ServerReflectionClient<Channel>,
     token: Option<AsciiMetadataValue>,
     /// The identity of the cluster in which it is meant to pay.
     cluster: AsciiMetadataValue,
@@ -125,10 +129,11 @@ impl Gateway {
             .tcp_keepalive(Some(SILENCE))
             .tcp_keepalive_interval(Some(SILENCE))
             .tcp_keepalive_retries(Some(PROBES));
-        let stub = GatewayClient::new(endpoint.connect_lazy())
-            .max_decoding_message_size(MOST_ANSWER_BYTES);
+        let channel = endpoint.connect_lazy();
+        let schema = ServerReflectionClient::new(channel.clone());
+        let stub = GatewayClient::new(channel).max_decoding_message_size(MOST_ANSWER_BYTES);
         let cluster = cluster.committee.id().to_string().parse().expect("hex is ASCII");
-        Ok(Self { url, stub, token, cluster, patience })
+        Ok(Self { url, stub, schema, token, cluster, patience })
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -174,6 +179,33 @@ impl Gateway {
             ),
             Err(_) => bail!("no answer from the gateway at {url} after {after:?}{trouble}"),
         }
+    }
+
+    /// Fails if its schema has no deadlines. Protobuf would drop one unseen, and the payment could count late.
+    pub async fn require_deadlines(&self) -> Result<()> {
+        let ask = async || {
+            let field = "tidelog.gateway.v1.Payment.not_after_ms".into();
+            let message_request = Some(MessageRequest::FileContainingSymbol(field));
+            let question =
+                stream::iter([ServerReflectionRequest { message_request, host: String::new() }]);
+            let answer =
+                match self.schema.clone().server_reflection_info(self.request(question)).await {
+                    // A proxy may pass only the gateway's own service.
+                    Err(status) if !may_pass(&status) => return Ok(true),
+                    answer => answer?,
+                };
+            match answer.into_inner().message().await {
+                Err(status) if status.code() == Code::NotFound => Ok(false),
+                answer => answer.map(|_| true),
+            }
+        };
+        ensure!(
+            self.insist(&mut self.attempts(), ask).await?,
+            "the gateway at {} knows no deadlines, and would pay however late\n\
+             remedy: upgrade the gateway, or leave out --not-after",
+            self.url
+        );
+        Ok(())
     }
 
     /// The `[[handover]]` tables of the epochs `after` that one.

@@ -106,6 +106,9 @@ impl Payer {
 
     async fn pay_one(&self, data: &[u8], output: Output) -> Result<()> {
         let envelope = self.envelope(&self.key, data).context("nothing was sent")?;
+        if self.not_after.is_some() {
+            self.gateway.require_deadlines().await.context("nothing was sent")?;
+        }
         let mut submissions = Submissions::default();
         submissions.push(vec![self.request(&envelope)]);
         let outcomes = submissions.next(&self.gateway).await.map_err(|it| self.in_doubt(it))?;

@@ -238,3 +238,16 @@ fn submit_pays_by_a_deadline_or_prints_the_proof_that_it_has_not() {
         assert_eq!(cluster.run(&[&by, others].concat(), b"").status.code(), Some(2), "{others:?}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submit_sends_no_deadline_to_a_gateway_whose_schema_has_none() {
+    let cluster = Cluster::created(4);
+    let socket = tonic::transport::server::TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let url = format!("http://{}", socket.local_addr().unwrap());
+    let schema = tonic_reflection::server::Builder::configure().build_v1().unwrap();
+    tokio::spawn(tonic::transport::Server::builder().serve_with_incoming(schema, socket));
+    let command =
+        ["submit", "10", "--key=k", "--not-after=2027-01-09T23:14:12.000Z", "--gateway", &url];
+    let said = tokio::task::block_in_place(|| cluster.refusal(&command));
+    assert!(said.contains("nothing was sent") && said.contains("knows no deadlines"), "{said}");
+}
