@@ -20,6 +20,32 @@ Without clocks, a gateway must hear from a quorum between taking a payment and s
 
 With the chosen one, any proof that the epoch had not ended at some moment is a lease for 2 s from then. A busy gateway gets those for nothing, from the order proofs of its own batches. A quiet one asks the validators, which takes no slot. One that reaches no quorum orders a barrier.
 
+## What it costs
+
+The lab ran 7 validators in three regions, with round trips of 93 to 220 ms, for 40 s. A busy gateway paid 300 times a second, and a quiet one every 3 s on average. It was one dev build, in which a temporary switch turned the check off, or shortened the lease to nothing. The three took turns on a 32-core machine that other builds kept saturated. Each cell has the median time to save of three runs, in ms.
+
+| gateway | no check | **the lease** | a proof before each upload |
+| --- | --- | --- | --- |
+| busy | 218, 217, 238 | 214, 293, 303 | 391, 507, 445 |
+| quiet | 186, 194, 214 | 184, 265, 287 | 279, 393, 357 |
+| busy, with `--via` | 217, 215, 239 | 215, 295, 301 | 675, 1,215, 787 |
+| quiet, with `--via` | 205, 192, 218 | 347, 435, 461 | 393, 599, 447 |
+
+The lease's second and third runs met a busier machine: their dispersal and agreement were slower too. The stage that holds the wait for a lease took 32, 46 and 43 ms on average, against 32, 33 and 37 with no check, and 346 to 665 with a proof before each upload. It has not been measured on a quiet machine.
+
+We then ran all three at once, at a load average of 240, where a save takes longer than a lease lasts.
+
+| gateway | no check | **the lease** |
+| --- | --- | --- |
+| busy | 1,879, 2,191, 1,495 | 2,047, 2,175, 1,295 |
+| quiet | 1,807, 2,007, 1,231 | 1,935, 1,935, 1,239 |
+| busy, with `--via` | 2,543, 2,271, 1,679 | 8,447, 6,015, 1,519 |
+| quiet, with `--via` | 2,255, 2,111, 1,671 | 3,423, 3,567, 1,943 |
+
+So a gateway that reaches a quorum pays nothing that we could measure. One that does not waits for a barrier after each silence, and for every batch once saves take about 2 s. Overlapping its barriers would shorten that, at the price of more slots.
+
+Each part is needed. With the check, the notice or the owner's drop switched off alone, the test that changes the parties under load failed in three runs of three.
+
 ## Details that matter
 
 - **The check is at the upload.** Our first plan was to keep it where requests are taken. A gateway would then refuse payments whenever the log stands still, and would still upload its pending ones to anybody, at any later time.
