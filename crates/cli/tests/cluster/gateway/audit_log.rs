@@ -234,3 +234,13 @@ async fn a_line_that_still_fits_does_not_end_the_alarm_of_a_list_that_does_not()
     app.until_metric("audit_log_failing", 0).await;
     submit(&app, "", &keys).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn retries_of_one_key_get_a_limited_number_of_lines() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &["--audit-log=audit"]);
+    app.pay("again", "", "SECRET").await;
+    submit(&app, "", &["again"; 5000]).await.unwrap();
+    assert!(lines(&cluster, "audit").len() < 5000, "known issue");
+}

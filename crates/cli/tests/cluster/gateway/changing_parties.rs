@@ -35,7 +35,7 @@ fn epoch_of(key: &str) -> u64 {
 }
 
 /// Whether the answer about `key`, which is settled, says that it is exposed.
-pub async fn is_exposed(app: &App, key: &str) -> bool {
+async fn is_exposed(app: &App, key: &str) -> bool {
     let answer = app.get(&format!("/v1/transactions/{key}")).send().await.unwrap();
     let answer = answer.error_for_status().unwrap();
     answer.headers().get("Tidelog-Exposed").is_some_and(|it| it == "true")
@@ -179,8 +179,8 @@ async fn no_payment_leaves_for_a_former_list_of_parties_beside_paused_and_cut_of
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() {
+/// Its folder `outbox` has the key `exposed` pending, which was sent for a former list of parties.
+async fn with_an_exposed_payment() -> Cluster {
     let mut cluster = Cluster::running(4);
     let (gateway, app) = start(&cluster, &["--node=0"]);
     app.pay("earlier", "", "10").await;
@@ -193,7 +193,12 @@ async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() 
     cluster.start_all();
     let party = super::sealing::new_key(&cluster, "bob", "bob");
     cluster.change_charter(&party.each_ref().map(String::as_str));
+    cluster
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() {
+    let cluster = with_an_exposed_payment().await;
     let (_gateway, app) = start(&cluster, &[]);
     for (key, exposed) in [("exposed", true), ("earlier", false), ("later", false)] {
         app.pay(key, "", "10").await;
@@ -201,5 +206,16 @@ async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() 
         assert_eq!(retry.headers().contains_key("Tidelog-Exposed"), exposed, "{key}");
         let known = app.grpc().get_transaction(TransactionRequest { key: key.into() }).await;
         assert_eq!(known.unwrap().into_inner().outcome.unwrap().exposed, exposed, "{key}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_gateway_still_calls_a_saved_payment_exposed_after_a_restart() {
+    let cluster = with_an_exposed_payment().await;
+    for round in ["before the restart", "known issue"] {
+        let (_gateway, app) = start(&cluster, &[]);
+        app.pay("exposed", "", "10").await;
+        assert!(is_exposed(&app, "exposed").await, "{round}");
     }
 }
