@@ -22,3 +22,14 @@ A write locks the tables, checks their present state once, and checks its own ef
 | Count diverted rows with `pg_stat_get_xact_tuples_inserted`, which needs no right. | It also counts an insertion whose error the trigger has swallowed. |
 | Accept rows that a trigger has put into any other table. | Nothing tells that from a trigger which books some rows and drops others. |
 | Guard the child tables that a write's own trigger has created. | The exporter need not own them, and they would have to be checked after the `COPY`, which is the second reading again. |
+
+## Cost
+
+A write makes as many round trips as before. These are four alternating runs of each development build, with PostgreSQL 15 in memory, on a machine with a load of 80 on 32 cores. The new build also has [the late check](the-exports-late-check.md), whose hash of each payment is the topic's extra 6% of the exporter's processor time.
+
+| one run of the export | before, in seconds | after |
+| --- | --- | --- |
+| 10 rows | 0.08, 0.07, 0.07, 0.06 | 0.06, 0.07, 0.06, 0.10 |
+| 10 rows, 300 partitions | 0.08, 0.07, 0.09, 0.08 | 0.07, 0.08, 0.07, 0.13 |
+| 200,010 sealed payments of 250 bytes, the whole log | 1.32, 1.42, 1.40, 1.56 | 1.22, 1.45, 1.37, 1.46 |
+| the same by topic, from mirrors | 1.51, 1.62, 1.51, 1.46 | 1.64, 1.63, 1.72, 1.64 |

@@ -417,6 +417,21 @@ fn old_tables_without_their_keys_are_adopted_only_once_the_operator_has_checked_
     assert_eq!(postgres.query("TABLE wallet"), "1");
 }
 
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_that_are_restored_alone_stop_the_export() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+    postgres.restore("--clean -t wallet");
+    assert_eq!(postgres.query("TABLE wallet"), "0");
+    let again = cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
+    assert!(!again.status.success(), "known issue: it goes on beside books that lack a payment");
+}
+
 /// Tables that were dumped while they were empty, and have one row by now.
 fn one_row_after_a_dump() -> (Cluster, Postgres) {
     let cluster = Cluster::running(4);
