@@ -19,6 +19,10 @@ has lost its owner. To check topics only when a key is taken would be simpler. B
 that the charter has just dropped would then count, sealed so that its payee can never open it. Such a
 payment, and one that is too large to seal, is still cancelled. It costs nothing.
 
+The first fix took an empty list for one in which a topic has no owner. But anybody could read by that
+topic in the clear, so the first list of parties shut a second payee out of a saved payment. An
+independent review, run by a model, found that. Such a payment is cancelled, as before.
+
 ## Tests
 
 `a_pending_payment_that_its_payee_can_read_is_paid_though_the_next_charter_refuses_a_topic`, beside

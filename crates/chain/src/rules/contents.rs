@@ -79,12 +79,17 @@ impl Contents {
         )
     }
 
-    /// Whether one of `parties` besides the payer can read `envelope`, and none of its topics has
-    /// lost its owner since an earlier one of the `lists`.
+    /// Whether one of `parties` besides the payer can read `envelope`, and each topic that they refuse
+    /// has had no reader since it was last allowed. Under an empty list, anybody could read by it.
     fn reaches_payees(&self, lists: &PartyLists, parties: &Parties, envelope: &Envelope) -> bool {
-        let earlier = || lists.all().filter(|it| it.changed_in() < parties.changed_in());
-        let has_lost_owner =
-            |topic| parties.owner(topic).is_none() && earlier().any(|it| it.owner(topic).is_some());
+        let earlier =
+            Vec::from_iter(lists.all().filter(|it| it.changed_in() < parties.changed_in()));
+        let has_lost_owner = |topic| {
+            let allows = |it: &&&Parties| !it.refuses_other_topics() || it.owner(topic).is_some();
+            let last = earlier.iter().rfind(allows);
+            parties.owner(topic).is_none()
+                && last.is_none_or(|it| it.is_empty() || it.owner(topic).is_some())
+        };
         envelope.topics().any(|it| parties.owner(it).is_some_and(|it| it.name != self.payer))
             && !envelope.topics().any(has_lost_owner)
     }

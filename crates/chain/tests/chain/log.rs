@@ -90,7 +90,13 @@ impl Log {
 
     /// Enters an epoch in which the payer has a new view key, or its first.
     pub fn change_parties(&mut self) {
-        self.cluster = Arc::new(Amended::after(&*self.cluster, self.last.block.end_slot()));
+        self.change_parties_and_rule(true);
+    }
+
+    /// The same, and that epoch `refuses` unowned topics or not.
+    pub fn change_parties_and_rule(&mut self, refuses: bool) {
+        self.cluster =
+            Arc::new(Amended::after(&*self.cluster, self.last.block.end_slot(), refuses));
         self.counting.parties = self.cluster.epoch();
     }
 

@@ -32,12 +32,13 @@ pub struct Amended {
 }
 
 impl Amended {
-    /// The epoch after that of `earlier`, from the slot `first` on. It refuses unowned topics.
-    pub fn after(earlier: &dyn Verifier, first: Slot) -> Self {
+    /// The epoch after that of `earlier`, from the slot `first` on. It may refuse unowned topics.
+    pub fn after(earlier: &dyn Verifier, first: Slot, refuses: bool) -> Self {
         let epoch = earlier.epoch() + 1;
         let party =
             |key: ViewKey| Party { view_key: key.public(), name: key.party, topics: vec![] };
-        let parties = Parties::new([view_key(PAYER, epoch), view_key(PAYEE, 0)].map(party), true);
+        let parties =
+            Parties::new([view_key(PAYER, epoch), view_key(PAYEE, 0)].map(party), refuses);
         let parties = parties.unwrap().following(&earlier.rules().parties, epoch);
         let lists = earlier.party_lists().then(first, &parties);
         Self { epoch, rules: Rules { parties, ..earlier.rules().clone() }, lists }

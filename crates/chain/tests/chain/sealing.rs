@@ -179,15 +179,22 @@ fn a_thiefs_broken_payment_stops_nobody_and_uses_up_its_key_only_if_its_body_ope
     }
 }
 
+/// In the clear, its second topic may have been another payee's.
 #[test]
 fn a_pending_payment_that_its_payee_can_read_is_paid_though_the_next_charter_refuses_a_topic() {
-    let mut world = World::new();
-    let mut copy = world.start(config(0));
-    let envelope = Envelope::payment(b"tagged", [PAYEE, "other"], b"data").unwrap();
-    copy.offer(world.now, Request::new(envelope));
-    world.log.change_parties();
-    world.pay(&mut copy, "later");
-    assert!(copy.is_saved("tagged") && world.start(config(0)).index == copy.index);
+    for was_sealed in [true, false] {
+        let mut world = World::new();
+        if was_sealed {
+            world.log.change_parties_and_rule(false);
+        }
+        let mut copy = world.start(config(0));
+        let envelope = Envelope::payment(b"tagged", [PAYEE, "other"], b"data").unwrap();
+        copy.offer(world.now, Request::new(envelope));
+        world.log.change_parties();
+        world.pay(&mut copy, "later");
+        assert_eq!(copy.outcome("tagged").unwrap().1 != Verdict::Cancelled, was_sealed);
+        assert_eq!(world.start(config(0)).index, copy.index);
+    }
 }
 
 #[test]

@@ -473,7 +473,7 @@ impl Session {
                 Output::Postponed(key) => {
                     postponed.insert(key.from, key.to);
                     self.exposure.note_postponed(key.from, key.to);
-                    self.folder.take(&key.request, key.predecessors);
+                    self.folder.take_again(*key);
                 }
                 Output::Act(action) => actions.push(action),
             }

@@ -45,6 +45,8 @@ pub struct Journal {
     /// has found settled or has withdrawn.
     found: Vec<Number>,
     taken: Vec<(Bytes, Predecessors)>,
+    /// Whether one of those was pending under another number.
+    has_postponed: bool,
     signings: Vec<Signing>,
 }
 
@@ -83,6 +85,7 @@ impl Journal {
             seen_changes: 0,
             found: replay.pending_numbers(),
             taken: Vec::new(),
+            has_postponed: false,
             signings: Vec::new(),
         };
         Ok((journal, replay.into_backlog()))
@@ -104,6 +107,12 @@ impl Journal {
 
     pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
         self.taken.push((request.envelope().bytes().clone(), predecessors));
+    }
+
+    /// Takes a key again, which has had an earlier number.
+    pub fn take_again(&mut self, request: &Request, predecessors: Predecessors) {
+        self.has_postponed = true;
+        self.take(request, predecessors);
     }
 
     pub fn sign(&mut self, signing: Signing) {
@@ -170,6 +179,11 @@ impl Journal {
         let create = || Appender::create(&self.files, numbered(FOLDER, self.open_number));
         let open = self.open.get_or_insert_with(create);
         open.push_with(|path, offset| parity::encode(path, offset, &entry));
+        // A power cut can tear any unsynced entry and leave later ones whole. If this one changes
+        // earlier keys, that would cost them although they were synced.
+        if std::mem::take(&mut self.has_postponed) || !entry.changes.is_empty() {
+            open.sync();
+        }
         (self.progress, self.clock) = (entry.progress, clock);
         self.change_count += entry.changes.len() as u64;
         let first_pending = self.progress.first_pending;

@@ -41,8 +41,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_chain::{
-    Backlog, Horizon, KeyHash, Link, Number, Pending, Predecessors, Reach, Request, Signing,
-    Stated, Tip,
+    Backlog, Horizon, KeyHash, Link, Number, Pending, Postponed, Predecessors, Reach, Request,
+    Signing, Stated, Tip,
 };
 use tidelog_core::{Ack, OrderProof, Position, Receipt};
 use tidelog_store::Disk;
@@ -317,6 +317,12 @@ impl Folder {
     pub fn take(&mut self, request: &Request, predecessors: Predecessors) {
         self.reserved.take(request);
         self.journal.take(request, predecessors);
+    }
+
+    /// Adds a key that has just been postponed.
+    pub fn take_again(&mut self, key: Postponed) {
+        self.reserved.take(&key.request);
+        self.journal.take_again(&key.request, key.predecessors);
     }
 
     /// Adds a batch that has just been signed.

@@ -259,6 +259,17 @@ impl Gateway {
 
     /// Takes those of `keys` that are new, each with `bytes` of data, and sends nothing.
     pub fn take(&mut self, keys: impl IntoIterator<Item = u32>, bytes: usize) -> Result<(), Error> {
+        self.take_unsynced(keys, bytes)?;
+        self.folder.sync_pending();
+        self.write()
+    }
+
+    /// The same, but nobody is told that they are pending.
+    pub fn take_unsynced(
+        &mut self,
+        keys: impl IntoIterator<Item = u32>,
+        bytes: usize,
+    ) -> Result<(), Error> {
         for key in keys {
             let (request, tip) = (request(key, bytes), self.folder.tip().unwrap());
             if self.folder.get(hash(key))?.is_none()
@@ -272,9 +283,7 @@ impl Gateway {
                 self.folder.take(&request, predecessors);
             }
         }
-        self.round()?;
-        self.folder.sync_pending();
-        self.write()
+        self.round()
     }
 
     /// Cancels a pending key.
@@ -376,7 +385,7 @@ impl Gateway {
                 Output::Begin(tip) => self.folder.begin(running, tip)?,
                 Output::Link(link) => drop(self.folder.push(running, *link)?),
                 Output::Signed(signing) => self.folder.sign(*signing),
-                Output::Postponed(key) => self.folder.take(&key.request, key.predecessors),
+                Output::Postponed(key) => self.folder.take_again(*key),
                 Output::Act(action) => self.actions.push_back(action),
             }
         }

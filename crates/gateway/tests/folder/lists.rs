@@ -56,6 +56,23 @@ fn no_flipped_bit_in_the_journal_costs_a_payment_or_a_cancellation() {
     }
 }
 
+/// The entry of the cancellation is long, so that a power cut can tear it and leave the next one whole.
+#[test]
+fn a_power_cut_costs_no_synced_key_whatever_is_cancelled_behind_it() {
+    for seed in 0..300 {
+        let (disk, mut log) = (memory(seed), Log::new());
+        let mut gateway = with_lists(&disk, &mut log, &[&[0, 1], &[2]]);
+        gateway.is_in_order = false;
+        gateway.payer.handle_cancellation(gateway.now, hash(2));
+        gateway.take_unsynced([3], 20_000).unwrap();
+        (4..7).for_each(|key| gateway.take_unsynced([key], 100).unwrap());
+        disk.power_cut();
+        let gateway = Gateway::open(&disk, SMALL).unwrap();
+        let is_pending = |key| gateway.payer.pending().number_of(hash(key)).is_some();
+        assert!((0..3).all(is_pending), "seed {seed}");
+    }
+}
+
 /// An entry is lost that has noted a withdrawal or a cancellation, and later ones are not.
 #[test]
 fn no_damage_in_the_journal_revives_a_payment() {
