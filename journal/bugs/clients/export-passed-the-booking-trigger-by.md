@@ -11,3 +11,5 @@
 **Cost.** A table with a trigger for `INSERT` that is disabled on purpose stops its export until that trigger is dropped.
 
 **Tests.** `after_each_alteration_and_a_crash_the_export_is_whole_or_refuses_until_that_is_mended`, and `a_follower_sees_a_change_that_commits_while_its_write_waits`.
+
+**A second try.** An independent test of this fix, run by a model, disabled the trigger on one partition of PostgreSQL 14, and 3 of 6 payments were booked. The check had left out internal triggers, and before 15 a partition's copy of any trigger is internal. It now leaves out only the triggers of keys. The second test above has that case, and shows it with `POSTGRES_BIN` set to PostgreSQL 14.

@@ -17,14 +17,16 @@ use super::seal::{Catalogue, GUARDS};
 /// The worst flaw of the position `$1` and of the rows' tables `$2`, the first of which is their
 /// root. That must have the columns `$3` with the types `$4`. Of the triggers, only those matter
 /// that a write would fire: 16 is the bit for `UPDATE`, and 4 that for `INSERT`. The guards
-/// `$5` are the seal's business.
+/// `$5` are the seal's business. The server's own triggers are told by their constraint, since
+/// PostgreSQL 14 also calls a partition's copy of an owner's trigger internal.
 const WORST_FLAW: &str = "
     SELECT kind, id::regclass::text, item::text FROM (
         SELECT 1, CASE relkind WHEN 'r' THEN 'unlogged' ELSE 'foreign' END, oid, '' FROM pg_class
         WHERE oid = ANY($2 || $1) AND relkind <> 'p' AND (relkind <> 'r' OR relpersistence <> 'p')
         UNION ALL
         SELECT 2, 'trigger', tgrelid, quote_ident(tgname) FROM pg_trigger
-        WHERE tgrelid = ANY($2 || $1) AND NOT tgisinternal AND tgenabled IN ('D', 'R')
+        WHERE tgrelid = ANY($2 || $1) AND tgenabled IN ('D', 'R')
+        AND NOT EXISTS (SELECT FROM pg_constraint WHERE oid = tgconstraint AND contype <> 't')
         AND tgtype & CASE tgrelid WHEN $1 THEN 16 ELSE 4 END <> 0 AND tgname::text <> ALL($5)
         UNION ALL
         SELECT 3, 'rule', ev_class, quote_ident(rulename) FROM pg_rewrite
