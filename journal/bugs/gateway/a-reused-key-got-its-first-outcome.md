@@ -30,7 +30,8 @@ record holds unless the log's minutes put it within an hour, the least that thos
 
 A gateway that still has the first use, and has not read the second, answers with the first. It cannot
 tell a reuse from a late retry, and keeps keys beyond the retention for the sake of those. That is a
-known issue. If 0.4.0 has put both uses into one closed segment, its index has only the first, until
+known issue. Reading the chain first would narrow it, but a restored folder cannot know without a barrier
+that a record is past its retention, so every retry would need one. If 0.4.0 has put both uses into one closed segment, its index has only the first, until
 that is forgotten or `keys/` is deleted.
 
 ## Tests

@@ -20,6 +20,10 @@ An entry with changes or postponed keys is synced before the next one is written
 leave a whole entry behind a lost one of that kind. It costs one sync for each such round. A `DELETE`
 needed that before its answer anyway, and a round that only takes and settles keys in order has none.
 
+The same review saw by reading that one round can now postpone a key twice, and that its waiting request
+followed only the first step, and so was told that the key was withdrawn. It now follows both
+(`a_waiter_follows_a_key_that_one_round_postpones_twice`).
+
 ## Test
 
 `a_power_cut_costs_no_synced_key_whatever_is_cancelled_behind_it` in `crates/gateway/tests/folder/lists.rs`.

@@ -44,11 +44,11 @@ impl Waiting {
         receiver
     }
 
-    /// Follows the keys that have been `postponed` from one number to another.
+    /// Follows the keys that have been `postponed` from one number to another, perhaps twice.
     pub fn renumber(&mut self, postponed: &BTreeMap<Number, Number>) {
         for group in self.0.iter_mut().take_while(|_| !postponed.is_empty()) {
             for waiter in &mut group.open {
-                if let Some(&number) = postponed.get(&waiter.number) {
+                while let Some(&number) = postponed.get(&waiter.number) {
                     waiter.number = number;
                     group.sequence.iter().for_each(|it| it.push(number));
                 }
@@ -119,6 +119,15 @@ mod tests {
     use tidelog_core::Envelope;
 
     use super::*;
+
+    #[test]
+    fn a_waiter_follows_a_key_that_one_round_postpones_twice() {
+        let pending = Request::new(Envelope::payment(b"k/1", ["t"], b"10").unwrap());
+        let mut waiting = Waiting::default();
+        drop(waiting.add(vec![Waiter { place: 0, number: 0, pending, fit: Fit::Same }], None));
+        waiting.renumber(&[(0, 5), (5, 9)].into());
+        assert_eq!(waiting.0[0].first, 9);
+    }
 
     #[test]
     fn a_sequence_stops_if_its_keys_are_left_without_an_outcome() {
