@@ -41,6 +41,9 @@ Each row adds to the one before. The seeds are 0 to 29, and the wait is the mean
 
 With all of them, seeds 0 to 499 had a median stall of 1.5 s and a longest of 5.3 s, and nine reached an asynchronous view. No message has changed.
 
+In that longest history, the leader of view 1 still trusted claims, since it learnt of the withdrawal only a poll after it had proposed. It now loses its trust when it stops in view 0.
+With that too, 365 seeds had a longest stall of 4.0 s, and 4 reached an asynchronous view. Each such view takes about 1.7 s here and fails one time in three, so a very rare history must still pass 6 s.
+
 | also tried | result |
 | --- | --- |
 | 1½ n certificates at a time, in the fourth row | One stall of 7.8 s, and 6 asynchronous views. The backlog drains too slowly. |

@@ -15,6 +15,8 @@ A start checks that the store holds every lane's allowance. A parked batch leave
 A validator whose store cannot hold the accounts' rooms as well charges parked batches to their lanes' allowances (S2). So what a start checks is again all that the store can be made to keep.
 That alone would let a payer stop the lanes in place of the stores. So such a carrier gives an account only half of what the others leave, and a quarter more for the batch whose turn it is. A store of the default size does neither.
 
+With that, the same test saved 216 payments beside stores of 32 MB, and its longest wait was 0.2 s.
+
 | option | verdict |
 | --- | --- |
 | Refuse a store that cannot hold the rooms. | It would leave no known issue. But no store under about 100 MB would start beside a payer, after an upgrade either. Nearly every test of eviction on real processes has one of 16 to 20 MB, and would need ten times the data. |
@@ -29,7 +31,7 @@ A small store cannot have a room for each account. So m liars leave a lane 1 / 2
 With an allowance under 8 MB one batch may be more than half of it, so one liar with false heights is enough. A carrier with a large store limits nobody, so its lane waits if over f voters have small ones.
 
 ## What it cost
-Beside small stores, an account has half of a lane's allowance in flight in place of all. Each poll of the orderer has a few more multiplications.
+Beside small stores, an account has half of a lane's allowance in flight in place of all. Several liars now need only one allowance of parked bytes to hold up a lane for up to 20 s, where they had to fill the stores to stall all lanes for 3 s and 128 blocks. Each poll of the orderer has a few more multiplications.
 
 ## Tests
 `a_payer_that_parks_all_that_it_can_fills_no_accepted_store_and_delays_nobody`, `an_account_that_has_used_up_its_part_of_a_lane_gets_its_missing_batch_or_a_takeover_through`, and a test of the voter in `parking.rs`.
