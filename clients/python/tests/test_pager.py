@@ -59,6 +59,7 @@ def test_a_refuted_read_raises_its_slot_and_a_sound_one_says_what_it_has_discard
             next(Gateway(address).follow(4, topic="bob"))
         assert pickle.loads(pickle.dumps(misled.value)).slot == 2
         assert [it.slot for it in Gateway(address).read(2, topic="bob")] == [2, 3, 4]
+        assert [it.slot for it in Gateway(address).read(4, topic="bob", discarded=2)] == [4]
 
 
 def test_a_reader_without_view_keys_warns_and_a_client_finds_them_by_the_variable(

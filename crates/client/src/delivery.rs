@@ -24,6 +24,8 @@ pub struct Delivery {
     next: Slot,
     /// How many of the client's refutations are known not to concern the application.
     cleared: usize,
+    /// How many of those it has said to have discarded.
+    discarded: usize,
     /// As it was before any undelivered page was read.
     knowledge: Knowledge,
 }
@@ -39,8 +41,16 @@ struct Knowledge {
 
 impl Delivery {
     pub(crate) fn new(validators: Validators, is_by_topic: bool, from: Slot) -> Self {
-        let (cleared, knowledge) = Default::default();
-        let mut it = Self { validators, is_by_topic, start: from, next: from, cleared, knowledge };
+        let (cleared, discarded, knowledge) = Default::default();
+        let mut it = Self {
+            validators,
+            is_by_topic,
+            start: from,
+            next: from,
+            cleared,
+            discarded,
+            knowledge,
+        };
         it.knowledge = it.present_knowledge();
         it
     }
@@ -50,7 +60,16 @@ impl Delivery {
     pub fn restart(&mut self, from: Slot, discarded: Option<Slot>) {
         let refutations = &self.validators.reviews.record.borrow().refutations;
         let last = refutations.iter().position(|it| Some(it.slot) == discarded);
-        (self.start, self.next, self.cleared) = (from, from, last.map_or(0, |at| at + 1));
+        self.discarded = last.map_or(0, |at| at + 1);
+        (self.start, self.next, self.cleared) = (from, from, self.discarded);
+    }
+
+    /// The read turns out to begin at `slot`, where its period does. Its application may have the
+    /// periods before.
+    pub fn begin_at(&mut self, slot: Slot) {
+        if slot > self.next {
+            (self.start, self.next, self.cleared) = (slot, slot, self.discarded);
+        }
     }
 
     /// What a later read of this application can [restart](Self::restart) with.

@@ -173,8 +173,8 @@ pub struct EntryReader {
     until: Option<Timestamp>,
     /// Whether the slots of those two have yet to be looked for.
     must_search: bool,
-    /// Whether `from` already takes `since` into account.
-    has_found_start: bool,
+    /// Where it begins, once that takes `since` into account.
+    found_start: Option<Slot>,
     has_given_page: bool,
     /// The name of each account that has paid so far.
     names: HashMap<Account, Arc<str>>,
@@ -224,7 +224,7 @@ impl EntryReader {
             since,
             until,
             must_search: since.or(until).is_some(),
-            has_found_start: false,
+            found_start: None,
             has_given_page: false,
             failed: false,
             checked_at: None,
@@ -333,6 +333,11 @@ impl EntryReader {
         (self.unjudged, self.is_at_second_source, self.failed) = (None, false, false);
     }
 
+    /// The slot at which a read by time begins, once that is known.
+    pub fn found_start(&self) -> Option<Slot> {
+        self.found_start
+    }
+
     /// Whether the log is known to have reached [`Select::until`], so that later slots do not matter.
     pub fn is_period_over(&self) -> bool {
         self.source.end.is_some()
@@ -363,7 +368,7 @@ impl EntryReader {
                 None => Ok(None),
             }
         };
-        let since = self.since.filter(|_| !self.has_found_start);
+        let since = self.since.filter(|_| self.found_start.is_none());
         let (start, end) = tokio::try_join!(find(since, false), find(self.until, true))?;
         if let Some(Reached::At(slot) | Reached::NotYet { end: slot, .. }) = start {
             self.from = self.from.max(slot);
@@ -374,7 +379,9 @@ impl EntryReader {
             Some(Reached::NotYet { end, .. }) => self.source.at_least = end,
             None => {}
         }
-        (self.must_search, self.has_found_start) = (false, true);
+        let start = *self.found_start.get_or_insert(self.from);
+        self.delivery.iter_mut().for_each(|it| it.begin_at(start));
+        self.must_search = false;
         self.reopen();
         Ok(())
     }

@@ -286,19 +286,25 @@ impl Cursor {
 
     /// Fails if the application may hold something that has been refuted.
     pub fn check_delivered(&mut self) -> Result<(), Refusal> {
-        Ok(self.delivery.check()?)
+        Ok(self.delivery().check()?)
+    }
+
+    /// Only the reader finds out where a period begins.
+    fn delivery(&mut self) -> &mut Delivery {
+        self.reader.found_start().into_iter().for_each(|it| self.delivery.begin_at(it));
+        &mut self.delivery
     }
 
     /// The same at the end of a read, once every contest has been judged.
     pub async fn conclude(&mut self) -> Result<(), Refusal> {
         self.stop_reading();
-        Ok(self.delivery.conclude().await?)
+        Ok(self.delivery().conclude().await?)
     }
 
     /// As [`Self::check_delivered`]. If what it has read ahead is in doubt, it drops that to read it again, and returns true.
     pub fn review(&mut self) -> Result<bool, Refusal> {
         let has_unreadable = self.ahead.entries.iter().any(|it| it.reason().is_some());
-        let is_stale = self.delivery.review(has_unreadable)?;
+        let is_stale = self.delivery().review(has_unreadable)?;
         if is_stale {
             let from = self.from.slot;
             self.reader = self.client.read_ahead(Select { from, ..self.select.clone() });

@@ -30,9 +30,9 @@ An HTTP request says only where it begins. After a refutation at slot S, a reque
 | Fail until somebody has read S again. | A second, slower application would then be let through. |
 | Fail all reads after S until a restart. | Nobody could recover, although two honest mirrors may be left. |
 | Make sound pages jump over all that was delivered. | Such a page has no bound. |
-| **Fail the reads that begin after S and no later than any read had got, unless they pass on a sound page's `discarded`.** | Chosen. It errs only towards telling too many. |
+| **Fail the reads that begin after S and no later than any read had got, unless they pass on a sound page's `discarded`.** | Chosen. At one gateway it errs only towards telling too many. |
 
-An application that ignores `discarded` recovers as soon as one page takes it past that range. gRPC needs no such field, since one stream does that. Topics are not told apart, since the false root covers them all.
+An application that ignores `discarded` recovers as soon as one page takes it past that range. We first thought that gRPC needs no such field, since one stream does that. [A review](../../reviews/breaking-the-readers-and-the-export.md) showed that a stream with a `limit`, and Python's `read` in a loop, were told again for ever, so both have it now. It also found that a read by time was never told, since it seemed to begin at slot 0. Topics are not told apart, since the false root covers them all.
 
 ## What it cost
 Seconds to read 100,600 payments of 200 bytes from three mirrors, as the median and range of five alternating runs. These were development builds on a machine with twice as much load as cores, so they show only that no path has become much slower.

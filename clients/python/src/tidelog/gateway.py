@@ -233,6 +233,7 @@ class Gateway:
         until: Time | None = None,
         current: bool = False,
         unsigned: bool = False,
+        discarded: int | None = None,
         on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields each payment once, with its payer, from `slot` to the end of what the gateway can read now.
@@ -250,9 +251,10 @@ class Gateway:
         A sealed payment that the gateway cannot open is not yielded, and goes to `on_unreadable`.
 
         A read by topic raises `Misled` if its signers turn out to have lied about what it has yielded.
+        Once you have discarded that, give the error's `slot` as `discarded` to every later read.
         """
         terms = {"payer": payer, "since": in_rfc_3339(since), "until": in_rfc_3339(until)}
-        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, on_unreadable)
+        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable)
         return pager.read(current, self._timeout)
 
     def follow(
@@ -263,11 +265,12 @@ class Gateway:
         payer: str | None = None,
         since: Time | None = None,
         unsigned: bool = False,
+        discarded: int | None = None,
         on_unreadable: Callable[[Unreadable], object] = warn_if_broken,
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         terms = {"payer": payer, "since": in_rfc_3339(since)}
-        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, on_unreadable)
+        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable)
         return pager.follow(self._timeout)
 
     def _require_deadlines(self) -> None:

@@ -39,13 +39,14 @@ class Pager:
         topic: str | bytes | None,
         unsigned: bool,
         terms: Mapping[str, str | None],
+        discarded: int | None,
         on_unreadable: Callable[[Unreadable], object],
     ):
         self._port, self._on_unreadable, self._has_warned = port, on_unreadable, False
         self._terms = {"topic": topic, **terms, "unsigned": "true" if unsigned else None}
         self._slot, self._first = start, _Page([], 0, 0, None, False)
         # It tells the gateway that this read holds nothing of what has been refuted.
-        self._discarded: int | None = None
+        self._discarded = discarded
         if start == "latest":
             self._begin_at_latest()
 

@@ -51,6 +51,7 @@ pub async fn read(
         until,
         payer,
         start,
+        discarded,
     } = only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
     let time = |name, text: String| (!text.is_empty()).then(|| time(name, &text)).transpose();
@@ -63,7 +64,11 @@ pub async fn read(
     };
     let _place = permit.role().begin_read()?;
     let select = Select { since, until, topic, follow, current, unsigned, ..Select::default() };
-    let wanted = Wanted { select, payer: (!payer.is_empty()).then_some(payer), discarded: None };
+    let wanted = Wanted {
+        select,
+        payer: (!payer.is_empty()).then_some(payer),
+        discarded: discarded.map(Slot),
+    };
     let wanted = shared.reads.locate(wanted, start).await?;
     // An application that stops reading then holds up no connection but this read's own.
     let cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;

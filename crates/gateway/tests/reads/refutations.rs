@@ -72,6 +72,20 @@ async fn whoever_was_given_a_refuted_page_is_told_its_slot_until_it_has_read_tha
     // Another application stands at the same slot, and still holds the false payment.
     assert_eq!(get(&url, "from=3&limit=1").await.0, 409);
     assert_eq!(keys(&get(&url, "from=3&limit=1&discarded=2").await), ["3"]);
+    let informed = api::ReadRequest { discarded: Some(2), ..request(3) };
+    assert!(grpc.read(informed).await.unwrap().into_inner().message().await.is_ok());
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_follower_that_took_later_pages_at_another_gateway_is_told_to_discard() {
+    let (client, gate) = misled_client(1);
+    let url = serve(&client).await;
+    assert_eq!(keys(&get(&url, "from=0&limit=2").await), ["1", "false"]);
+    gate.send_replace(true);
+    until_refuted(&client).await;
+    // Another gateway has given it slot 3.
+    assert_eq!(get(&url, "from=4").await.0, 409, "known issue");
 }
 
 #[tokio::test]

@@ -190,6 +190,29 @@ fn no_number_of_mirrors_can_hide_invent_or_change_an_honest_payers_payment() {
 }
 
 #[test]
+fn a_payee_that_reads_period_after_period_is_told_to_discard() {
+    let plot = Plot::new();
+    let (cluster, shown) = (&plot.cluster, [payment("invoice", TOPIC, "1000")]);
+    let mut payer = Writer::new(cluster, 0);
+    let slot = payer.cheat(&[payment("invoice", TOPIC, "1")], &shown);
+    payer.extend(&[payment("later", TOPIC, "2")]);
+    plot.lie(&[4, 5], slot, &shown);
+    plot.hold_honest_mirror(true);
+    block_on(async {
+        let (_gateway, app) = start_with(cluster, 1, &["--mirror", "mirror-4"]);
+        let get =
+            async |query: &str| send(app.get(&format!("/v1/log?topic={TOPIC}&{query}"))).await;
+        let (_, page) = get("current=true").await;
+        let next_period = format!("since={}", page["entries"][1]["time"].as_str().unwrap());
+        plot.hold_honest_mirror(false);
+        let next_page = format!("from={}&wait=60s", page["next"]);
+        while get(&next_page).await.0 != 409 {}
+        let (status, problem) = get(&next_period).await;
+        assert!(status == 409 && problem["slot"].as_u64() <= Some(slot.0), "{problem}");
+    });
+}
+
+#[test]
 fn a_lying_payer_misleads_a_payee_only_with_as_many_mirrors_as_must_agree() {
     let plot = Plot::new();
     let (cluster, shown) = (&plot.cluster, [payment("invoice", TOPIC, "1000")]);
