@@ -346,9 +346,12 @@ fn stranger_at_url(cluster: &Cluster, options: &Options) -> Option<Node> {
     let mirrors = cluster.present_mirrors();
     let mut listed = cluster.validators();
     listed.extend(mirrors.nodes().map(|(node, _)| node.clone()));
-    let plain =
-        |url: &str| url.split("://").last().map(|it| it.trim_end_matches('/').to_lowercase());
-    listed.retain(|it| plain(&it.addresses.client) == plain(url));
+    let port = |url: &str| {
+        let url = url.parse::<tonic::transport::Uri>().ok()?;
+        let usual = if url.scheme_str() == Some("https") { 443 } else { 80 };
+        Some((url.host()?.to_lowercase(), url.port_u16().unwrap_or(usual)))
+    };
+    listed.retain(|it| port(&it.addresses.client) == port(url));
     let is_elsewhere = !named.is_empty() && listed.iter().all(|it| !named.contains(&it.id));
     listed.pop().filter(|_| is_elsewhere)
 }

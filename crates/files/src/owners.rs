@@ -1,7 +1,10 @@
 //! Whose a file is, and who else may read it.
 
 use std::fs::{self, File, Metadata, Permissions};
-use std::io;
+use std::io::{
+    self,
+    ErrorKind::{InvalidInput, PermissionDenied},
+};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
@@ -27,7 +30,11 @@ pub fn hide_from_others(file: &File) {
 pub(crate) fn give_to_owner_of(folder: &Path, new: &File) -> io::Result<()> {
     let folder = fs::metadata(folder)?;
     match (new.metadata()?.uid(), folder.uid()) {
-        (0, user @ 1..) => fchown(new, Some(user), Some(folder.gid())),
+        (0, user @ 1..) => match fchown(new, Some(user), Some(folder.gid())) {
+            // This root may not give files away, as in a container, so it is the service itself.
+            Err(error) if matches!(error.kind(), PermissionDenied | InvalidInput) => Ok(()),
+            outcome => outcome,
+        },
         _ => Ok(()),
     }
 }

@@ -73,7 +73,8 @@ impl Turn {
         Self::at(path)
     }
 
-    fn at_new(path: &Path, mode: u32) -> io::Result<Self> {
+    /// The turn at `path` itself, even if that is a link. A new file with the permissions `mode` takes its place.
+    pub fn at_new(path: &Path, mode: u32) -> io::Result<Self> {
         let turn = Self::take(path.to_owned(), mode)?;
         give_to_owner_of(&folder_of(path)?, &turn.draft)?;
         Ok(turn)

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_api::Status;
 use tidelog_core::Timestamp;
 use tidelog_protocol::{ClockDoubt, ClockReading, Summary, VotingState};
+use tidelog_store::durable;
 
 use crate::Config;
 
@@ -60,13 +61,16 @@ pub(crate) fn read() -> ClockReading {
 /// time that was confirmed, or `None` if no validator has taken the confirmation.
 pub fn confirm_clock(config: &Config) -> io::Result<Option<Timestamp>> {
     let (path, ClockReading { wall, uptime, .. }) = (config.data().join(NOTE), read());
-    fs::write(&path, serde_json::to_vec(&Confirmation { wall, uptime })?)?;
-    // The validator's user must be able to read what root has written, whatever root's umask is.
-    let readable = std::os::unix::fs::PermissionsExt::from_mode(0o644);
-    _ = fs::set_permissions(&path, readable);
+    // A data folder that is missing must not be made.
+    config.data().metadata()?;
+    durable::write_file(
+        &path,
+        &serde_json::to_vec(&Confirmation { wall, uptime })?,
+        durable::PUBLIC,
+    )?;
     while path.try_exists()? {
         if read().uptime > uptime + VALID_FOR {
-            return fs::remove_file(&path).map(|()| None);
+            return durable::remove_file(&path).map(|()| None);
         }
         thread::sleep(LOOK_EVERY / 5);
     }

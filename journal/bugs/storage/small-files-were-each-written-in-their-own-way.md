@@ -8,7 +8,7 @@
 
 **Fix.** The crate `tidelog-files` is the one writer, below both the store and the client. Every write takes its file's turn, and an edit reads only after that. [The decision](../../decisions/storage/one-writer-for-small-files.md) says why the lock is the draft.
 
-With it, a deleted seed of the coin is synced, a repeated command syncs what a killed one has left, and `submit --receipt` keeps the older receipts until the first new one is durable in their place.
+With it, a deleted seed of the coin is synced, a repeated command syncs what a killed one has left, and `submit --receipt` syncs its receipts before it reports them. A first version replaced that file by a rename, and [a review](../../reviews/breaking-files-rights-and-rehearsals.md) showed that this lost receipts through a descriptor or a bind mount.
 
 **Cost.** Each write takes one lock and two more looks at the folder, beside its syncs. `submit --receipt` syncs its file ten times a second.
 

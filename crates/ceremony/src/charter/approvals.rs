@@ -16,6 +16,7 @@ use super::node_files::NodeFiles;
 use super::proposal::Proposal;
 use crate::encryption::{self, DecryptionKey, Encrypted};
 use crate::listing::files_in;
+use crate::mirrors::mirrors_fingerprint;
 
 #[derive(Serialize, Deserialize)]
 struct Approval {
@@ -45,6 +46,17 @@ pub fn approve(proposal: &Proposal, node: &NodeFiles, out: &Path) -> Result<Path
         let problem =
             format!("not written, since this release does not speak protocol {}", protocol.0);
         return Err(FileError::new(&path, problem, "upgrade this validator first"));
+    }
+    // Until the first charter, the mirrors are those of the drafter's file, which may be the founding one.
+    let [known, listed] =
+        [proposal.present_mirrors(), &next.terms().mirrors].map(mirrors_fingerprint);
+    if proposal.is_cut_over() && known != listed {
+        let problem = "not written, since this cut-over changes the mirrors or `agree` of this validator's cluster file";
+        return Err(FileError::new(
+            &path,
+            problem,
+            "have it drafted from a validator's cluster file",
+        ));
     }
     let is_leaver = new.is_none_or(|it| it.node.id != old.node.id);
     if !is_leaver {

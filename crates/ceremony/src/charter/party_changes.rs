@@ -32,7 +32,7 @@ impl PartyChange {
         // One new payer does not turn sealing on for all the others.
         for path in payers.add.iter().filter(|_| !pays_in_clear || !self.parties.is_empty()) {
             let (party, _) = payers::load(path)?;
-            if !list.contains_key(&party.name) {
+            if list.get(&party.name).is_none_or(Party::is_struck_off) {
                 put(&mut list, party);
             }
         }
@@ -40,6 +40,13 @@ impl PartyChange {
         for name in payers.struck_payees(present) {
             list.get_mut(&name).into_iter().for_each(|party| party.strike_off(epoch));
             changed.insert(name);
+        }
+        for path in &payers.add {
+            let Party { name, .. } = payers::load(path)?.0;
+            if changed.contains(&name) {
+                let problem = format!("{name} would become a payer and lose its view key");
+                return Err(FileError::new(path, problem, "leave out one of the two changes"));
+            }
         }
         for path in &self.parties {
             let party = parties::load(path)?;

@@ -52,6 +52,11 @@ impl PayerChange {
             self.strike.iter().filter(|(it, number)| number.is_some() || !payees.contains(it))
         {
             let payer = find(&mut list, account, cluster_file)?;
+            if number.is_none() && replaced.contains(&payer.account) {
+                let problem = format!("account {} would lose its new keys too", payer.account);
+                let remedy = "leave out --strike-key, since --payer-keys drops all former keys";
+                return Err(FileError::new(cluster_file, problem, remedy));
+            }
             strike(payer, *number, &used).map_err(|problem| {
                 let numbers = Vec::from_iter(payer.keys.iter().map(|it| it.number.to_string()));
                 FileError::new(cluster_file, problem, format!("name one of {}", numbers.join(", ")))

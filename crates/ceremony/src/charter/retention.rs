@@ -1,5 +1,6 @@
 //! How a charter changes the time for which gateways remember idempotency keys (rule T6).
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::time::Duration;
 
@@ -13,8 +14,8 @@ use super::payer_changes::{find, fits};
 pub struct RetentionChange {
     /// That of every account which has none of its own.
     pub default: Option<u32>,
-    /// Accounts, named as in a [`PayerChange`](super::PayerChange), each with its own. A later entry
-    /// overrides an earlier one. An account that is given the default has none of its own any more.
+    /// Accounts, named as in a [`PayerChange`](super::PayerChange), each with its own.
+    /// An account that is given the default has none of its own any more.
     pub accounts: Vec<(String, u32)>,
 }
 
@@ -38,9 +39,13 @@ impl RetentionChange {
         cluster_file: &Path,
     ) -> Result<KeyRetention, FileError> {
         present.seconds = self.default.unwrap_or(present.seconds);
-        let mut list = Vec::from(payers.clone());
+        let (mut list, mut named) = (Vec::from(payers.clone()), BTreeSet::new());
         for (account, seconds) in &self.accounts {
             let account = find(&mut list, account, cluster_file)?.account;
+            if !named.insert(account) {
+                let problem = format!("account {account} is given two retentions");
+                return Err(FileError::new(cluster_file, problem, "leave one out"));
+            }
             match *seconds == present.seconds {
                 true => present.accounts.remove(&account),
                 false => present.accounts.insert(account, *seconds),

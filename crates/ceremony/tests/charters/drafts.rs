@@ -158,6 +158,7 @@ fn a_change_of_retention_is_shown_and_only_a_lower_one_is_warned_of() {
         firms.draft(&Change { key_retention, ..Change::default() })
     };
     assert_refused(draft(None, &[("nobody", 60)]), "no account is called");
+    assert_refused(draft(None, &[("payer-0", 60), ("0", 120)]), "two retentions");
     let raised = draft(Some(48 * 3600), &[("payer-1", 72 * 3600)]).unwrap();
     assert_eq!(
         differences(&raised),
@@ -196,6 +197,9 @@ fn only_a_cut_over_that_changes_no_seat_can_end_an_epoch_of_an_earlier_protocol(
     let other = SecretKeys { signing: [1; 32], voting: [2; 32], coin: [0; 32], archive: None };
     assert_refused(firms.bend(|it| it.seats[1].keys = other.member()), "no change of seats");
     assert_refused(firms.bend(|it| it.amend(Protocol::EXPELLING, |_| ())), "only by the cut-over");
+    let founding = firms.bend(|it| it.mirrors = Default::default()).unwrap();
+    assert_refused(firms.approve(&founding, "node-0"), "changes the mirrors");
+    firms.approve(&cut_over, "node-0").unwrap();
     firms.begin(&cut_over);
     firms.draft(&firms.rotation(2)).unwrap();
 }

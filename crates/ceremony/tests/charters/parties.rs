@@ -95,6 +95,9 @@ fn every_topic_and_key_that_a_draft_is_given_takes_effect_or_is_refused() {
     assert_refused(firms.draft(&rivals), "north would not get its topic");
     let twice = party(&firms, "bolt", &[]);
     assert_refused(firms.draft(&listing([twice.clone(), twice])), "is changed twice");
+    let (replace, strike) = (vec![keys.clone()], vec![("payer-0".into(), None)]);
+    let struck = PayerChange { replace, strike, ..PayerChange::default() };
+    assert_refused(firms.draft(&paying(struck)), "would lose its new keys");
     let twice = PayerChange { replace: vec![keys.clone(), keys], ..PayerChange::default() };
     assert_refused(firms.draft(&paying(twice)), "new keys twice");
     let peers = ["a:1", "b:1"].map(|it| ("node-0".into(), it.into())).into();
@@ -119,6 +122,9 @@ fn a_party_that_is_only_paid_can_be_struck_off_come_back_and_be_struck_off_again
             firms.begin(&proposal);
         }
     }
+    firms.begin(&firms.draft(&strike).unwrap());
+    let parties = firms.draft(&adding(&firms, "crow", 1)).unwrap().next.terms().settings().parties;
+    assert!(!parties.get("crow").unwrap().is_struck_off());
 }
 
 #[test]

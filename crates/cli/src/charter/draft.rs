@@ -73,13 +73,18 @@ pub struct Args {
     pub access: Access,
 }
 
-impl From<Args> for (Access, Change) {
-    fn from(args: Args) -> Self {
+impl TryFrom<Args> for (Access, Change) {
+    type Error = anyhow::Error;
+
+    fn try_from(args: Args) -> anyhow::Result<Self> {
         let mut key_retention = RetentionChange::default();
         for (account, seconds) in args.key_retention {
             match account {
                 Some(account) => key_retention.accounts.push((account, seconds)),
-                None => key_retention.default = Some(seconds),
+                None => anyhow::ensure!(
+                    key_retention.default.replace(seconds).is_none(),
+                    "--key-retention gives two defaults\nremedy: leave one out"
+                ),
             }
         }
         let change = Change {
@@ -108,7 +113,7 @@ impl From<Args> for (Access, Change) {
             key_retention,
             protocol: args.protocol.map(Protocol),
         };
-        (args.access, change)
+        Ok((args.access, change))
     }
 }
 

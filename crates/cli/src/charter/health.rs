@@ -61,6 +61,12 @@ pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String
     let mut faults = Vec::from_iter(proposal.seats().filter_map(|(seat, old, new)| {
         let why = match overview.node(old.node.id.0.into()).and_then(|it| it.fresh_status()) {
             _ if old.keys != new.keys => "changes",
+            // The first charter has its drafter's addresses, and each node keeps to its own.
+            _ if old.node.addresses.peer != new.node.addresses.peer
+                && proposal.present.terms().epoch > 0 =>
+            {
+                "moves"
+            }
             None => "is not heard from",
             Some(status) => trouble(status, proposal)?,
         };
@@ -121,6 +127,22 @@ mod tests {
         let member = |(id, status)| Member { id, connected: true, status, ..Member::default() };
         let members = (0..).zip([first, well(), well(), well()]).map(member).collect();
         warning(&proposal, Ok(Overview { members, ..Overview::default() }))
+    }
+
+    #[test]
+    fn a_seat_that_moves_counts_among_the_faults() {
+        let mut terms = cluster(4).charter().draft_next();
+        let present = std::sync::Arc::new(Charter::new(terms.clone()).unwrap());
+        terms.seats[3].node.addresses.peer = "elsewhere:1".into();
+        let proposal =
+            Proposal { cluster: cluster(4), present, next: Charter::new(terms).unwrap() };
+        let beside = |first| {
+            let member = |(id, status)| Member { id, connected: true, status, ..Member::default() };
+            let members = (0..).zip([first, well(), well(), well()]).map(member).collect();
+            warning(&proposal, Ok(Overview { members, ..Overview::default() }))
+        };
+        assert_eq!(beside(well()), None);
+        assert!(beside(None).unwrap().contains("seat 3 (node-3) moves"));
     }
 
     fn well() -> Option<Status> {

@@ -129,7 +129,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         Command::Enrol(args) => enrol(args)?,
         Command::Draft(args) => {
-            let (access, mut change) = args.into();
+            let (access, mut change) = args.try_into()?;
             let mut cluster = access.load()?;
             match newest(&access, &cluster).await {
                 Ok(newest) => cluster.catch_up_with(&newest),

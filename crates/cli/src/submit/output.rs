@@ -4,14 +4,14 @@ use std::fmt;
 use std::fs::File;
 use std::io::{self, BufWriter, IsTerminal, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::{Value, json};
 use tidelog_core::{Cluster, Digest, Position, Receipt};
-use tidelog_store::durable::{PRIVATE, Turn, create_folders, replace_file};
+use tidelog_store::durable::{PRIVATE, create_folders, hide_from_others, if_present};
 
 /// How often progress is shown.
 pub(super) const TICK: Duration = Duration::from_millis(100);
@@ -154,48 +154,41 @@ impl fmt::Display for Progress {
     }
 }
 
-/// Opened before anything is sent, so that a wrong path is found while it is still harmless. Older
-/// receipts stay in it until a new one is durable in their place.
+/// Opened before anything is sent, so that a wrong path is found while it is still harmless, and
+/// emptied only when there is a receipt to put in place of an older one. It is written in place,
+/// since it may be a descriptor or a mount.
 struct ReceiptFile {
-    path: PathBuf,
     file: BufWriter<File>,
-    has_older_receipts: bool,
-    /// A pipe or a terminal cannot be synced.
+    is_fresh: bool,
+    /// A pipe or a terminal cannot be emptied or synced.
     is_on_disk: bool,
 }
 
 impl ReceiptFile {
+    /// A receipt discloses its payment, so the file is private.
     fn create(path: PathBuf) -> Result<Self> {
         let create = || {
-            let file = Self::open(&path)?;
-            let found = file.get_ref().metadata()?;
-            let (is_on_disk, has_older_receipts) =
-                (found.is_file(), found.is_file() && found.len() > 0);
-            if has_older_receipts {
-                Turn::at(&path)?;
-            } else if is_on_disk {
-                path.canonicalize()?.parent().map(create_folders).transpose()?;
+            let file = File::options().append(true).create(true).mode(PRIVATE).open(&path)?;
+            let is_on_disk = file.metadata()?.is_file();
+            if is_on_disk {
+                hide_from_others(&file);
+                // A descriptor's file may have no name.
+                let named = if_present(path.canonicalize())?;
+                named.iter().filter_map(|it| it.parent()).try_for_each(create_folders)?;
             }
-            io::Result::Ok(Self { path: path.clone(), file, has_older_receipts, is_on_disk })
+            io::Result::Ok(Self { file: BufWriter::new(file), is_fresh: true, is_on_disk })
         };
         create().map_err(|error| {
             anyhow!("cannot write {}: {error}\nremedy: give --receipt another path", path.display())
         })
     }
 
-    /// A receipt discloses its payment, so a new file is private.
-    fn open(path: &Path) -> io::Result<BufWriter<File>> {
-        File::options().append(true).create(true).mode(PRIVATE).open(path).map(BufWriter::new)
-    }
-
     fn append(&mut self, receipt: &Receipt) -> Result<()> {
-        let line = serde_json::to_string(receipt)? + "\n";
-        if std::mem::take(&mut self.has_older_receipts) {
-            replace_file(&self.path, line.as_bytes())?;
-            self.file = Self::open(&self.path)?;
-            return Ok(());
+        if std::mem::take(&mut self.is_fresh) && self.is_on_disk {
+            self.file.get_ref().set_len(0)?;
         }
-        Ok(self.file.write_all(line.as_bytes())?)
+        serde_json::to_writer(&mut self.file, receipt)?;
+        Ok(writeln!(self.file)?)
     }
 
     fn flush(&mut self) -> Result<()> {

@@ -228,3 +228,27 @@ fn the_largest_transaction_is_saved_and_a_larger_or_empty_one_is_refused() {
 fn completions_know_the_commands() {
     assert!(Cluster::empty(0).ok(&["completions", "bash"]).contains("--no-run"));
 }
+
+#[test]
+fn receipts_reach_a_descriptor_and_their_file_becomes_private() {
+    use std::os::unix::fs::PermissionsExt;
+    let cluster = Cluster::running(4);
+    let path = cluster.path("receipts");
+    fs::write(cluster.path("lines"), "one\ntwo\nthree\n").unwrap();
+    fs::write(&path, "an older receipt\n").unwrap();
+    fs::set_permissions(&path, fs::Permissions::from_mode(0o644)).unwrap();
+    let mut submit = cluster.command(&["submit", "--lines", "lines", "--receipt", "/dev/stdin"]);
+    assert!(submit.stdin(fs::File::open(&path).unwrap()).output().unwrap().status.success());
+    assert_eq!(cluster.ok(&["verify", "receipts"]).lines().count(), 3);
+    assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o640);
+}
+
+#[test]
+fn a_confirmation_of_the_clock_follows_no_link_in_the_data_folder() {
+    let cluster = Cluster::running(4);
+    fs::write(cluster.path("other"), "untouched").unwrap();
+    std::os::unix::fs::symlink(cluster.path("other"), cluster.data(0).join("clock-confirmed"))
+        .unwrap();
+    cluster.ok(&["clock", "confirm", "--config", &cluster.config(0)]);
+    assert_eq!(fs::read_to_string(cluster.path("other")).unwrap(), "untouched");
+}

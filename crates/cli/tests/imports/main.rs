@@ -100,13 +100,12 @@ fn faults_are_found_behind_re_exports_parents_and_macros() {
 fn small_files_have_one_writer() {
     const WRITES: [&str; 4] =
         ["fs::write", "fs::create_dir_all", "fs::remove_file", "File::create"];
-    const EXEMPT: [&str; 9] = [
+    const EXEMPT: [&str; 8] = [
         "files/",
         "lab/",
         "sim/",
         "cli/dev/children.rs",
         "client/memos.rs",
-        "node/clock.rs",
         "node/clock_watch.rs",
         "store/disk/folder.rs",
         "store/witness.rs",

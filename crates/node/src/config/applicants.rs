@@ -29,7 +29,7 @@ pub(crate) fn read(key_file: &Path) -> Vec<Applicant> {
 
 /// Notes the nodes that `next` adds to the `present` charter, if any, in the place of those of earlier epochs.
 pub fn note(key_file: &Path, present: &Charter, next: &Charter) -> io::Result<()> {
-    let turn = Turn::at_or_new(&beside(key_file), PUBLIC);
+    let turn = Turn::at_new(&beside(key_file), PUBLIC);
     let (epoch, noted) = (present.terms().epoch, read(key_file));
     let new =
         next.terms().nodes().filter(|it| present.terms().nodes().all(|old| old.0.id != it.0.id));

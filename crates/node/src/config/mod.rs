@@ -110,9 +110,13 @@ impl Config {
 
         let mut cluster = Cluster::load(&file.cluster)?;
         catch_up(&file, &mut cluster)?;
+        let listed = cluster.clone();
         redirect(&mut cluster, &file, path)?;
         let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
-        let is_rehearsal = rehearsal::holds(path, &cluster, coming.as_ref(), me.node);
+        // `[dial]` may lead from loopback to other machines, or to tunnels on loopback.
+        let is_local = |it| rehearsal::is_on_loopback(it, coming.as_ref(), me.node);
+        let is_rehearsal =
+            is_local(&listed) && is_local(&cluster) && rehearsal::is_declared(&cluster, path);
         check::addresses(&cluster, me.node)
             .map_err(|(problem, remedy)| FileError::new(&file.cluster, problem, remedy))?;
         let config =

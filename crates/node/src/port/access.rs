@@ -167,7 +167,7 @@ fn terms_of_key(
     let admitting = config.entry_for_keys_of(name).cloned().or(unlisted)?;
     let mut terms = config.restriction_of_keys_of(name).unwrap_or(&admitting).clone();
     terms.name = name.into();
-    terms.rights.retain(|it| admitting.rights.contains(it));
+    terms.restrict_by(&admitting);
     terms.rights.retain(|it| *it == Right::Read || matches!(key, MemberKey::Payer(_)));
     let has_member = |it: &ClientEntry| it.member.is_none() || members.admit(it);
     (!terms.rights.is_empty() && has_member(&terms) && has_member(&admitting)).then_some(terms)
@@ -219,6 +219,25 @@ mod tests {
     use tidelog_core::PayerPublicKey;
 
     use super::*;
+
+    #[test]
+    fn an_entry_with_a_token_lifts_no_limit_of_its_namesakes_keys() {
+        let entry = |name: &str, read_bytes_per_s| ClientEntry {
+            name: name.into(),
+            charter_keys: name == "*",
+            rights: vec![Right::Read],
+            read_bytes_per_s,
+            ..ClientEntry::default()
+        };
+        for (own, all) in [(None, Some(1)), (Some(2), Some(1)), (Some(1), Some(2)), (Some(1), None)]
+        {
+            let clients = Some(vec![entry("acme", own), entry("*", all)]);
+            let config = PortConfig { clients, ..PortConfig::default() };
+            let key = MemberKey::Payer(PayerPublicKey([0; 32]));
+            let terms = terms_of_key(&config, &Members::default(), "acme", &key).unwrap();
+            assert_eq!(terms.read_bytes_per_s, Some(1));
+        }
+    }
 
     #[test]
     fn an_entry_with_a_token_takes_rights_from_its_namesakes_keys_and_gives_them_none() {

@@ -56,6 +56,18 @@ pub struct ClientEntry {
 }
 
 impl ClientEntry {
+    /// Takes the rights that `other` lacks, and the lower of each limit that both name.
+    pub(super) fn restrict_by(&mut self, other: &Self) {
+        fn lower<T: Ord>(own: &mut Option<T>, other: Option<T>) {
+            *own = own.take().into_iter().chain(other).min();
+        }
+        self.rights.retain(|it| other.rights.contains(it));
+        lower(&mut self.submit_bytes_per_s, other.submit_bytes_per_s);
+        lower(&mut self.submit_transactions_per_s, other.submit_transactions_per_s);
+        lower(&mut self.read_bytes_per_s, other.read_bytes_per_s);
+        lower(&mut self.requests, other.requests);
+    }
+
     /// The same, with a rate of submission even if it names none. One client then cannot take all of
     /// the `lane`'s quota from the others, or fill the log at that rate, unless it is meant to.
     pub(super) fn with_default_rates(&self, lane: Quota) -> Self {
