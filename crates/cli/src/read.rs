@@ -135,14 +135,15 @@ async fn read_entries(client: &Client, args: &Args) -> Result<Option<End>> {
     let select =
         Select { from: from.slot, since, until, topic, follow, current, unsigned, verify: true };
     let (mut reader, mut left, mut end) = (client.entries(select), limit.unwrap_or(u64::MAX), None);
+    let explain = |error| match error {
+        Error::Misled(slot) => with_remedy(error).context(Discard(slot)),
+        error => with_remedy(error),
+    };
     let mut may_hint = true;
     while left > 0
         && let Some(page) = reader.next().await
     {
-        let page = page.map_err(|error| match error {
-            Error::Misled(slot) => with_remedy(error).context(Discard(slot)),
-            error => with_remedy(error),
-        })?;
+        let page = page.map_err(explain)?;
         let is_shut_out = !page.unreadable.is_empty() && client.view_keys().is_shut_out();
         if is_shut_out && std::mem::take(&mut may_hint) {
             eprintln!(
@@ -158,6 +159,7 @@ async fn read_entries(client: &Client, args: &Args) -> Result<Option<End>> {
         }
         out.flush()?;
     }
+    reader.conclude().await.map_err(explain)?;
     Ok(end)
 }
 

@@ -15,13 +15,14 @@ use std::collections::HashMap;
 use std::future::pending;
 use std::iter::empty;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use tidelog_core::{
     Account, Effect, Meaning, NodeId, Opened, Payment, Slot, Timestamp, ValidatorId,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use crate::counting::Counter;
 use crate::members::numbered;
@@ -34,6 +35,9 @@ use crate::{
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
 pub const CROWDED_ENTRIES: usize = 50_000;
+/// A follower outlasts a file of view keys that is half written, for about ten seconds.
+const KEY_FILE_TRIES: u32 = 20;
+const KEY_FILE_PAUSE: Duration = Duration::from_millis(500);
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
@@ -262,9 +266,34 @@ impl EntryReader {
         if self.failed {
             return None;
         }
-        let next = self.prepare_and_review().await;
+        let (view_keys, mut tries) = (self.source.validators.view_keys.clone(), 0);
+        let next = loop {
+            let failures = view_keys.failed_reads();
+            let next = self.prepare_and_review().await;
+            let is_of_key_file =
+                matches!(next, Err(Error::Setup(_))) && view_keys.failed_reads() > failures;
+            tries += 1;
+            if !(is_of_key_file && self.source.follow && tries < KEY_FILE_TRIES) {
+                break next;
+            }
+            if let (1, Err(error)) = (tries, &next) {
+                tracing::warn!("the read waits for its view keys: {error}");
+            }
+            self.reopen();
+            sleep(KEY_FILE_PAUSE).await;
+        };
         self.failed = next.is_err();
         Some(next.transpose()?.map(|next| Peeked { reader: self, next }))
+    }
+
+    /// Ends a read before its end. It fails if what it has given turns out to be refuted.
+    pub async fn conclude(mut self) -> Result<(), Error> {
+        self.reader.review();
+        self.reader.interrupt();
+        match &mut self.delivery {
+            Some(delivery) => delivery.conclude().await,
+            None => Ok(()),
+        }
     }
 
     async fn prepare_and_review(&mut self) -> Result<Option<Slot>, Error> {

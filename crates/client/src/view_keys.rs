@@ -49,6 +49,7 @@ struct Loaded {
     files: [u8; 32],
     /// How often that digest has changed.
     revision: u64,
+    failed_reads: u64,
     /// Whether any key was of a party that the charter then listed.
     has_a_party: bool,
 }
@@ -93,6 +94,11 @@ impl ViewKeys {
         self.loaded.lock().revision
     }
 
+    /// How often a file could not be read.
+    pub(crate) fn failed_reads(&self) -> u64 {
+        self.loaded.lock().failed_reads
+    }
+
     /// Reloads, if the files or the epoch have changed.
     pub(crate) fn refresh(&self, cluster: &Cluster) -> Result<(), Error> {
         let Loaded { epoch, files, .. } = *self.loaded.lock();
@@ -112,7 +118,9 @@ impl ViewKeys {
         let mut keys = self.options.view_keys.clone();
         for path in self.options.view_key_files.iter().filter(|it| it.try_exists().unwrap_or(true))
         {
-            keys.extend(ViewKeyFile::read(path).map_err(|it| Error::Setup(it.to_string()))?.keys);
+            let file =
+                ViewKeyFile::read(path).inspect_err(|_| self.loaded.lock().failed_reads += 1);
+            keys.extend(file.map_err(|it| Error::Setup(it.to_string()))?.keys);
         }
         let lists = cluster.party_lists();
         // Under a false name, a party's next key would not be missed, and its payments would pass for foreign.

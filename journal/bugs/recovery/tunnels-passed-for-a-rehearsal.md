@@ -8,6 +8,6 @@
 
 **Fix.** The cluster file says `rehearsal = true`, which `tidelog dev` and the lab write. An address can only switch the guards on: a validator that is listed off loopback keeps them, whatever the file says. [The decision](../../decisions/recovery/a-rehearsal-says-so.md) has the other designs.
 
-**Cost.** A cluster that was founded on loopback by the ceremony needs that line, or witnesses. So does a newcomer to an earlier `dev` whose folder lies outside that of `dev`. Each refuses to start until then. 0.4.0 cannot read the cluster file of a new `dev`.
+**Cost.** A cluster that was founded on loopback by the ceremony needs that line, or witnesses. So does a node that had joined an earlier `dev` from a folder outside it. Each refuses to start until then. 0.4.0 cannot read the cluster file of a `dev` that this release has made or reopened.
 
 **Test.** `a_validator_whose_peers_are_all_on_loopback_needs_a_witness_unless_it_is_told_to_rehearse` and `a_folder_that_an_earlier_dev_has_made_is_still_a_rehearsal`.

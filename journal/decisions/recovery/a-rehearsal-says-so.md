@@ -15,4 +15,4 @@
 The setting alone was not enough. People copy a folder of `dev` to real machines and edit its addresses, and 0.4.0 gave those their guards. So the node's own listed address, and most of those that it dials, must be on loopback too.
 A first try used `listen.peers` for that. It failed 11 tests, because `charter enrol` has a newcomer listen on all interfaces.
 
-Folders of an earlier `dev` have no such line, and their nodes are often started one by one, without `dev`. They are recognised by a fact and not by a guess: the secret keys of a quorum lie beside the node's folder, so no witness could protect that log from that disk.
+`dev` adds the line to an earlier folder when it reopens that. But such nodes are often started one by one, without `dev`. They are recognised by a fact and not by a guess: the secret keys of a quorum lie beside the node's folder, so no witness could protect that log from that disk.

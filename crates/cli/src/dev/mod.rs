@@ -16,12 +16,12 @@ use anyhow::{Result, anyhow, bail, ensure};
 use tidelog_ceremony::charter::append_handovers;
 use tidelog_client::{Client, Options, State};
 use tidelog_core::{
-    Addresses, Cluster, Mirror, Mirrors, NodeId, Parties, Payers, Protocol, Rules, ValidatorId,
-    Verifier,
+    Addresses, Cluster, FileError, Mirror, Mirrors, NodeId, Parties, Payers, Protocol, Rules,
+    ValidatorId, Verifier, read_text,
 };
 use tidelog_daemon::log::{STDERR, STDOUT};
 use tidelog_node::config::{Listen, NodeFile};
-use tidelog_node::found::{Dealt, DealtPayers, add_payers, add_view_keys};
+use tidelog_node::found::{Dealt, DealtPayers, add_payers, add_view_keys, cannot_write, edit_file};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::signal::unix::{self, SignalKind, signal};
 use tokio::task::spawn_blocking;
@@ -226,7 +226,17 @@ fn reopen(args: &Args) -> Result<Cluster> {
         args.dir.display(),
         humantime::format_duration(Duration::from_secs(kept.into()))
     );
+    declare_rehearsal(&args.cluster_file())?;
     Ok(cluster)
+}
+
+/// An earlier release did not write that, and newcomers need it in their copies of the file.
+fn declare_rehearsal(path: &Path) -> Result<(), FileError> {
+    edit_file(path, || {
+        let text = read_text(path).map_err(|error| cannot_write(path, error))?;
+        let is_said = text.lines().any(|it| it.trim_start().starts_with("rehearsal"));
+        Ok((!is_said).then(|| format!("rehearsal = true\n{text}")))
+    })
 }
 
 /// Starts the processes, and returns only if a validator cannot start or all have ended, or if the

@@ -56,4 +56,6 @@ fn a_folder_that_an_earlier_dev_has_made_is_still_a_rehearsal() {
     cluster.until_voting(0);
     let payment = cluster.submit(0, "pay alice 10");
     assert_eq!(cluster.log(0), [payment]);
+    cluster.ok(&["dev", "--no-run"]);
+    assert!(fs::read_to_string(cluster.path(CLUSTER_FILE)).unwrap().starts_with(SAYS_SO));
 }

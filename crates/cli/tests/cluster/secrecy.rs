@@ -240,6 +240,31 @@ async fn a_flood_of_broken_payments_is_listed_once_across_pages_and_hides_no_tru
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_follower_outlasts_a_file_of_view_keys_that_is_half_written() {
+    use std::io::{BufRead, BufReader};
+    let cluster = three_firms();
+    let (_payer, payer) = start(&cluster, &[]);
+    let path = cluster.path(".tidelog/payer-1/view.keys");
+    let mut follow =
+        cluster.command(&["read", "--follow", "--view-keys=.tidelog/payer-1/view.keys"]);
+    let log = fs::File::create(cluster.path("follower.log")).unwrap();
+    let follow = follow.stdout(std::process::Stdio::piped()).stderr(log);
+    let mut follower = crate::harness::Process(follow.spawn().unwrap());
+    let mut lines = BufReader::new(follower.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    payer.pay("first", "?to=payer-1", "1").await;
+    assert!(lines.next().unwrap().ends_with("first 1"));
+
+    let keys = fs::read(&path).unwrap();
+    fs::write(&path, "").unwrap();
+    payer.pay("foreign", "?to=payer-2", "2").await;
+    let said = || fs::read_to_string(cluster.path("follower.log")).unwrap();
+    crate::harness::until("it has met the empty file", || said().contains("not a file of keys"));
+    fs::write(&path, keys).unwrap();
+    payer.pay("last", "?to=payer-1", "3").await;
+    assert!(lines.any(|it| it.ends_with("last 3")), "{}", said());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_rotation_needs_no_restart_and_a_reader_without_the_new_key_names_it() {
     let cluster = three_firms();
     let (_payer, payer) = start(&cluster, &[]);
