@@ -31,7 +31,7 @@ pub(super) fn is_declared(cluster: &Cluster, path: &Path) -> bool {
     }
 }
 
-/// Whether the node `me` and most validators are on loopback.
+/// Whether most validators are on loopback, and the node `me` too, if any known charter lists it.
 pub(super) fn is_on_loopback(cluster: &Cluster, coming: Option<&Arc<Charter>>, me: NodeId) -> bool {
     let is_local = |Node { addresses, .. }: &Node| {
         addresses.peer.starts_with("localhost:")
@@ -40,6 +40,6 @@ pub(super) fn is_on_loopback(cluster: &Cluster, coming: Option<&Arc<Charter>>, m
     let (charters, validators) = (cluster.charters(), cluster.validators());
     let mut listed =
         coming.into_iter().chain(charters.iter().rev()).flat_map(|it| it.terms().nodes());
-    listed.find(|it| it.0.id == me).is_some_and(|it| is_local(&cluster.locate(it.0)))
+    listed.find(|it| it.0.id == me).is_none_or(|it| is_local(&cluster.locate(it.0)))
         && 2 * validators.iter().filter(|it| is_local(it)).count() > validators.len()
 }
