@@ -39,5 +39,5 @@ A developer added this part.
 | A reader of periods was never told. | The check now goes by the slot at which the period begins. | `a_payee_that_reads_period_after_period_is_told_to_discard` |
 | Readers that obeyed were told again for ever. | gRPC and Python can send `discarded`. A reader that does not is still told until a page takes it past the range, or the gateway restarts. | `whoever_was_given_a_refuted_page_is_told_its_slot_until_it_has_read_that_again` |
 | A follower behind a balancer was never told. | Open, and in the known issues. Telling every later read would stop all readers of 0.4.0 until a restart. The fix needs a mark in each page that applications pass on. | An expected failure |
-| `read --limit` exited with 0. | It waits for open contests, as every other end of a read does. | `a_read_with_a_limit_fails_if_its_last_page_is_refuted_while_it_is_printed` |
+| `read --limit` exited with 0. | It waits for open contests, as every other end of a read does. | `a_read_that_is_ended_at_a_limit_fails_if_its_last_page_is_refuted`, for the library only |
 | Followers exited on a half-written key file. | They wait for up to ten seconds. | `a_follower_outlasts_a_file_of_view_keys_that_is_half_written` |

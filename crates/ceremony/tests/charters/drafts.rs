@@ -197,7 +197,8 @@ fn only_a_cut_over_that_changes_no_seat_can_end_an_epoch_of_an_earlier_protocol(
     let other = SecretKeys { signing: [1; 32], voting: [2; 32], coin: [0; 32], archive: None };
     assert_refused(firms.bend(|it| it.seats[1].keys = other.member()), "no change of seats");
     assert_refused(firms.bend(|it| it.amend(Protocol::EXPELLING, |_| ())), "only by the cut-over");
-    let founding = firms.bend(|it| it.mirrors = Default::default()).unwrap();
+    let founding =
+        firms.bend(|it| (it.mirrors, it.last_node) = (Default::default(), NodeId(3))).unwrap();
     assert_refused(firms.approve(&founding, "node-0"), "changes the mirrors");
     firms.approve(&cut_over, "node-0").unwrap();
     firms.begin(&cut_over);

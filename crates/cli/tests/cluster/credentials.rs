@@ -230,7 +230,6 @@ fn a_token_that_everybody_may_read_is_refused() {
     fs::write(cluster.path("token"), "secret").unwrap();
     let open = std::os::unix::fs::PermissionsExt::from_mode(0o644);
     fs::set_permissions(cluster.path("token"), open).unwrap();
-    let said =
-        cluster.refusal(&["status", "--via", "0", "--token-file", "token", "--timeout", "1"]);
+    let said = cluster.refusal(&["status", "--via", "0", "--token-file", "token"]);
     assert!(said.contains("its mode is 0644"), "known issue: {said}");
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::{Value, json};
-use tidelog_client::Client;
+use tidelog_client::{Client, Error, Select};
 use tidelog_gateway::api::{self, gateway_client::GatewayClient};
 use tidelog_gateway::{Config, Gateway, Listen};
 use tokio::signal::unix::{SignalKind, signal};
@@ -98,4 +98,15 @@ async fn a_refuted_page_that_was_only_read_ahead_is_read_again() {
     gate.send_replace(true);
     until_refuted(&client).await;
     assert_eq!(keys(&get(&url, "from=2&limit=1").await), ["2"]);
+}
+
+#[tokio::test]
+async fn a_read_that_is_ended_at_a_limit_fails_if_its_last_page_is_refuted() {
+    let (client, gate) = misled_client(1);
+    let mut reader = client.entries(Select { topic: Some(TOPIC.into()), ..Select::default() });
+    while reader.next().await.unwrap().unwrap().next.0 < 3 {}
+    reader.pause();
+    gate.send_replace(true);
+    until_refuted(&client).await;
+    assert!(matches!(reader.conclude().await, Err(Error::Misled(slot)) if slot.0 == 2));
 }

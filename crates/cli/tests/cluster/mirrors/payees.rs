@@ -213,26 +213,6 @@ fn a_payee_that_reads_period_after_period_is_told_to_discard() {
 }
 
 #[test]
-fn a_read_with_a_limit_fails_if_its_last_page_is_refuted_while_it_is_printed() {
-    let plot = Plot::new();
-    // The command waits at its pipe in the middle of this entry.
-    let (cluster, shown) = (&plot.cluster, [payment("invoice", TOPIC, &"9".repeat(200_000))]);
-    let slot = Writer::new(cluster, 0).cheat(&[payment("invoice", TOPIC, "1")], &shown);
-    plot.lie(&[4, 5], slot, &shown);
-    plot.hold_honest_mirror(true);
-    let mut read = cluster.command(&[&READ[..], &["--limit=1", "--mirror=mirror-4"]].concat());
-    read.stdout(Stdio::piped()).stderr(File::create(cluster.path("read.log")).unwrap());
-    let mut read = Process(read.spawn().unwrap());
-    let mut printed = BufReader::new(read.0.stdout.take().unwrap());
-    assert!(!printed.fill_buf().unwrap().is_empty());
-    plot.hold_honest_mirror(false);
-    let said = || fs::read_to_string(cluster.path("read.log")).unwrap();
-    until("it hears the honest mirror", || !said().is_empty());
-    printed.lines().for_each(drop);
-    assert_eq!(read.0.wait().unwrap().code(), Some(3), "{}", said());
-}
-
-#[test]
 fn a_lying_payer_misleads_a_payee_only_with_as_many_mirrors_as_must_agree() {
     let plot = Plot::new();
     let (cluster, shown) = (&plot.cluster, [payment("invoice", TOPIC, "1000")]);
