@@ -30,6 +30,8 @@ pub const DESCRIPTORS: &[u8] = tonic::include_file_descriptor_set!("descriptors"
 
 /// The HTTP header, and so the gRPC metadata, in which every answer names the node's epoch.
 pub const EPOCH_HEADER: &str = "tidelog-epoch";
+/// The header with which a client says that it needs a `GetHead` in order to pay, and not for a read.
+pub const PAYING_HEADER: &str = "tidelog-paying";
 /// The header in which the answer to a gRPC read names the client's `read_bytes_per_s`, if it has one.
 pub const READ_RATE_HEADER: &str = "tidelog-read-rate";
 

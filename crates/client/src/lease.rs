@@ -10,7 +10,7 @@
 //! 2. The word of a quorum, asked for then. That takes one round trip, and no slot.
 //! 3. A barrier. That takes a save and a slot, and serves a payer that reaches no quorum.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -21,12 +21,12 @@ use parking_lot::Mutex;
 use tidelog_api::{HandoversRequest, MAX_SMALL_RESPONSE_BYTES};
 use tidelog_core::{NodeId, Parties, ValidatorId};
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Error;
 use crate::connection::answered;
-use crate::recent_head::fresh_head;
+use crate::recent_head::prove_epoch_at;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 
 /// The share of a notice that is used, since clocks run at slightly different rates.
@@ -41,6 +41,10 @@ const ASK_AGAIN: Duration = Duration::from_millis(250);
 const ASK_DENIER_AGAIN: Duration = Duration::from_secs(60);
 /// How long a batch waits for a quorum that seems to be there, before a barrier is ordered too.
 const BARRIER_AFTER: Duration = Duration::from_secs(1);
+/// How long a barrier may take before a further validator is asked for one.
+const HEDGE_AFTER: Duration = Duration::from_secs(2);
+/// How long the first barriers are awaited. A later one gets as long as all before it have taken.
+const FIRST_PATIENCE: Duration = Duration::from_secs(60);
 /// How often the lease is looked at while it is short.
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
@@ -180,7 +184,7 @@ async fn renew_in(epoch: u64, shared: &Shared, validators: &Validators) {
         lacks_since = is_lacking.then(|| lacks_since.unwrap_or(now));
         let has_quorum = words.values().filter(|it| !it.has_failed).count() >= q;
         if lacks_since.is_some_and(|since| !has_quorum || now >= since.plus(BARRIER_AFTER)) {
-            barrier.get_or_insert_with(|| prove(validators, now).boxed());
+            barrier.get_or_insert_with(|| prove(shared, validators).boxed());
         }
         let pause = end.0.saturating_sub(due.0).max(LOOK_EVERY);
         tokio::select! {
@@ -229,13 +233,26 @@ async fn ask(
     Some(notice).filter(|it| answer.epoch == epoch && !it.is_zero()).ok_or_else(no_word)
 }
 
-/// The end of a lease by a barrier, which must not be polled before the moment `asked`.
-async fn prove(validators: &Validators, asked: Moment) -> Moment {
-    if fresh_head(validators).await.is_ok() {
-        return asked.plus_notice(Parties::NOTICE);
+/// The end of a lease by a barrier. However late that comes, it covers the uploads that were due when
+/// it was asked for. So none is given up for another, and the patience has no bound.
+async fn prove(shared: &Shared, validators: &Validators) -> Moment {
+    let mut idle = VecDeque::from_iter(validators.voters().sources.into_iter().map(|it| it.0));
+    let (began, mut open) = (Instant::now(), FuturesUnordered::new());
+    loop {
+        open.extend(idle.pop_front().map(|source| async move {
+            let (asked, limit) = (shared.now(), began.elapsed().max(FIRST_PATIENCE));
+            (source, prove_epoch_at(validators, source, limit).await.map(|()| asked))
+        }));
+        match timeout(HEDGE_AFTER, open.next()).await {
+            Ok(Some((_, Ok(asked)))) => return asked.plus_notice(Parties::NOTICE),
+            Ok(Some((source, Err(error)))) => {
+                tracing::debug!(%error, "a barrier for the lease has failed");
+                idle.push_back(source);
+                sleep(ASK_AGAIN).await;
+            }
+            Ok(None) | Err(_) => {}
+        }
     }
-    sleep(ASK_AGAIN).await;
-    Moment::default()
 }
 
 #[cfg(test)]

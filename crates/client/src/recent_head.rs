@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tidelog_api::{BarrierProof, HeadRequest, MAX_SMALL_RESPONSE_BYTES};
-use tidelog_core::{Accounts, Slot};
+use tidelog_api::{BarrierProof, HeadRequest, MAX_SMALL_RESPONSE_BYTES, PAYING_HEADER};
+use tidelog_core::{Accounts, NodeId, Slot};
 use tokio::time::Instant;
+use tonic::metadata::MetadataValue;
 
 use crate::Error;
 use crate::audit::Auditor;
@@ -24,6 +25,18 @@ use crate::validators::Validators;
 
 /// An older head is not used, and one of half this age is renewed while it is still in use.
 const OLDEST: Duration = Duration::from_secs(10);
+
+/// How each source is asked for a barrier.
+#[derive(Clone, Copy)]
+struct Question {
+    accounts: bool,
+    /// It may then use what the node reserves for paying, and the node sets it no limit.
+    is_for_paying: bool,
+    limit: Duration,
+}
+
+const FOR_READING: Question = Question { accounts: false, is_for_paying: false, limit: OLDEST };
+const FOR_PAYING: Question = Question { is_for_paying: true, ..FOR_READING };
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
@@ -67,7 +80,7 @@ impl Head {
 
 /// A slot after all that was saved before this call, and when its challenge was drawn.
 pub(crate) async fn fresh_head(validators: &Validators) -> Result<(Instant, Slot), Error> {
-    barrier(validators, || at_voters(validators), false, Auditor::barrier).await
+    barrier(validators, || at_voters(validators), FOR_READING, Auditor::barrier).await
 }
 
 /// Has the keys of the client's newest epoch sign a new barrier, and follows any handovers on the way. Mirrors are
@@ -76,12 +89,30 @@ pub(crate) async fn prove_epoch(validators: &Validators, follows: bool) -> Resul
     let limit = Some(validators.options.timeout).filter(|_| !follows);
     let plan =
         || Plan { retries: true, patience: limit, deadline: limit, ..validators.readers(None) };
-    Ok(barrier(validators, plan, false, Auditor::barrier).await?.1)
+    Ok(barrier(validators, plan, FOR_READING, Auditor::barrier).await?.1)
 }
 
 /// A table of accounts that covers all that was saved before this call.
 pub(crate) async fn fresh_table(validators: &Validators) -> Result<Accounts, Error> {
-    Ok(barrier(validators, || at_voters(validators), true, Auditor::barrier_table).await?.1)
+    let question = Question { accounts: true, ..FOR_PAYING };
+    Ok(barrier(validators, || at_voters(validators), question, Auditor::barrier_table).await?.1)
+}
+
+/// Proves for a payer that the client's epoch had not ended before this call. It asks only `source`, and once.
+pub(crate) async fn prove_epoch_at(
+    validators: &Validators,
+    source: NodeId,
+    limit: Duration,
+) -> Result<(), Error> {
+    let sources = || vec![(source, validators.role(source))];
+    let plan = || Plan {
+        sources: sources(),
+        liars: 0,
+        retries: false,
+        patience: Some(limit),
+        deadline: None,
+    };
+    barrier(validators, plan, Question { limit, ..FOR_PAYING }, Auditor::barrier).await.map(drop)
 }
 
 fn at_voters(validators: &Validators) -> Plan {
@@ -91,14 +122,18 @@ fn at_voters(validators: &Validators) -> Plan {
 async fn barrier<T: Send>(
     validators: &Validators,
     plan: impl Fn() -> Plan,
-    accounts: bool,
+    Question { accounts, is_for_paying, limit }: Question,
     verify: fn(&mut Auditor, BarrierProof, &[u8]) -> Result<T, Lie>,
 ) -> Result<(Instant, T), Error> {
     let ask = |source, stub: Stub| async move {
         let (asked, challenge) = (Instant::now(), rand::random::<[u8; 32]>());
         let request = HeadRequest { challenge: Bytes::copy_from_slice(&challenge), accounts };
+        let mut request = tonic::Request::new(request);
+        if is_for_paying {
+            request.metadata_mut().insert(PAYING_HEADER, MetadataValue::from_static("true"));
+        }
         let mut stub = stub.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
-        let proof = answered(numbered(source), OLDEST, stub.get_head(request)).await?.into_inner();
+        let proof = answered(numbered(source), limit, stub.get_head(request)).await?.into_inner();
         let answer = verify(&mut Auditor::new(validators.epochs.committee()?), proof, &challenge);
         Ok((asked, answer.map_err(|lie| lie.by(numbered(source)))?))
     };

@@ -10,7 +10,7 @@ use tidelog_chain::{KeyHash, Request, Role, Verdict};
 use tidelog_client::{Client, check_key};
 use tidelog_core::{Envelope, Position, Receipt, Sealed, Slot, Timestamp};
 use tidelog_daemon::DiskWatch;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OnceCell, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
@@ -153,6 +153,11 @@ pub enum Wait {
     Briefly,
 }
 
+/// Whether the gateway was proven current after some payments had all arrived. Those share one proof, and
+/// one wait for it, in however many parts they are accepted.
+#[derive(Default)]
+pub struct SharedProof(OnceCell<Result<(), Refusal>>);
+
 /// Payments that are pending, settled or refused.
 pub struct Accepted {
     /// `None` for those that are pending.
@@ -210,8 +215,11 @@ impl Payments {
         drafts: Vec<Draft>,
         wait: Wait,
         sequence: Option<&Sequence>,
+        proof: &SharedProof,
     ) -> Result<Accepted, Refusal> {
-        let Some(import) = &self.import else { return self.offer(drafts, wait, sequence).await };
+        let Some(import) = &self.import else {
+            return self.offer(drafts, wait, sequence, proof).await;
+        };
         let (mut offered, mut earlier) = (Vec::with_capacity(drafts.len()), Vec::new());
         let mut turn = Turn::default();
         let has_refused = |earlier: &[(usize, Reply)]| matches!(earlier.last(), Some((_, Err(_))));
@@ -244,7 +252,7 @@ impl Payments {
             }
         }
         self.count(earlier.iter().map(|(_, reply)| reply), earlier.len());
-        let accepted = self.offer(offered, wait, sequence).await?;
+        let accepted = self.offer(offered, wait, sequence, proof).await?;
         sequence.filter(|_| has_refused(&earlier)).into_iter().for_each(Sequence::stop);
         Ok(Accepted { earlier, ..accepted })
     }
@@ -255,11 +263,12 @@ impl Payments {
         drafts: Vec<Draft>,
         wait: Wait,
         sequence: Option<&Sequence>,
+        proof: &SharedProof,
     ) -> Result<Accepted, Refusal> {
         if drafts.is_empty() {
             return Ok(Accepted::nothing());
         }
-        let (since, vetting) = (Instant::now(), self.vet(&drafts).await);
+        let (since, vetting) = (Instant::now(), self.vet(&drafts, proof).await);
         let requests = Arc::new(Vec::from_iter(drafts.into_iter().map(|it| it.request)));
         let offered = self.hand_over(&requests, vetting, wait, sequence).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
@@ -282,7 +291,7 @@ impl Payments {
 
     /// Finds those of `drafts` that must be refused if their keys are new. This gateway's charter
     /// and its history may both be old, so a refusal is final only once both are proven current.
-    async fn vet(&self, drafts: &[Draft]) -> Vetting {
+    async fn vet(&self, drafts: &[Draft], proof: &SharedProof) -> Vetting {
         let started = self.driver.condition().ok().filter(|it| !it.is_starting);
         let read_until = started.map_or(Slot(0), |it| it.next_slot);
         let find = || {
@@ -292,9 +301,9 @@ impl Payments {
         };
         let mut objections = find();
         if !objections.is_empty() {
-            match self.become_current().await {
+            match proof.0.get_or_init(|| self.become_current()).await {
                 Ok(()) => objections = find(),
-                Err(doubt) => objections.values_mut().for_each(|it| it.clone_from(&doubt)),
+                Err(doubt) => objections.values_mut().for_each(|it| it.clone_from(doubt)),
             }
         }
         Vetting { read_until, objections: Arc::new(objections) }
@@ -334,8 +343,14 @@ impl Payments {
         let give_up_at = tokio::time::Instant::now() + CANCEL_WAIT;
         if let Some(name) = self.name_in_chain(key).await? {
             let requests = Arc::new(vec![request::cancellation(&name)?]);
-            let Offered { mut answers, settled, .. } =
-                self.hand_over(&requests, self.vet(&[]).await, Wait::Briefly, None).await?;
+            let Offered { mut answers, settled, .. } = self
+                .hand_over(
+                    &requests,
+                    self.vet(&[], &SharedProof::default()).await,
+                    Wait::Briefly,
+                    None,
+                )
+                .await?;
             answers.remove(0).map_err(|refusal| *refusal)?;
             if let Ok(Err(_)) = timeout_at(give_up_at, settled).await {
                 return Err(self.driver.why_dropped());

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{Extensions, Request};
+use axum::http::{Extensions, HeaderMap, Request};
 use parking_lot::Mutex;
 use tidelog_core::{Digest, MemberKey};
 use tokio::time::timeout;
@@ -59,7 +59,7 @@ pub trait Role: Send + Sync + 'static {
 
     /// Whether a request for `path` is one that the client's others must not crowd out. Such requests have a
     /// reserve beyond the client's limit, and may take the place of a connection that has carried none.
-    fn has_priority(&self, _path: &str) -> bool {
+    fn has_priority(&self, _path: &str, _headers: &HeaderMap) -> bool {
         false
     }
 }
@@ -119,7 +119,7 @@ impl<R: Role> Client<R> {
     }
 
     pub fn has_priority(&self, request: &Request<impl Sized>) -> bool {
-        self.role.has_priority(request.uri().path())
+        self.role.has_priority(request.uri().path(), request.headers())
     }
 
     /// Charges one more open request, if there is room.

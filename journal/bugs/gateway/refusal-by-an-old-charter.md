@@ -10,6 +10,6 @@
 
 No barrier shows that a key is unused, since another gateway may have it pending. So the manual now says only that the refused attempt pays nothing, and the 429 under overload no longer calls its key unused.
 
-**Cost.** Such a refusal takes as long as a save, and a slot. Refusals share one barrier each 100 ms. While the log stands still they are 503 after 5 s. Valid payments wait for nothing.
+**Cost.** Such a refusal takes as long as a save, and a slot. Refusals share one barrier each 100 ms. While the log stands still they are 503 after 5 s. Valid payments wait only beside such a refusal in their own group of a stream, and [then once](each-part-waited-for-its-own-barrier.md).
 
 **Tests.** `gateway::stale`, which repeats every successful request at gateways with an old charter, an old folder or no view key.

@@ -53,4 +53,6 @@ Each part is needed. With the check, the notice or the owner's drop switched off
 - **The gateway's clock advances by the steady clock or the wall clock,** whichever has run further, since the steady one misses a machine's sleep.
 - **Voters do not refuse a batch for a former list.** Owners of 0.4.0 seal those again, and their lanes would stand still for good. It would gain nothing against a liar, who has the bytes and can publish them as a plain transaction.
 - **Beside validators of 0.4.0,** an answer without `notice_ms` counts as a full notice. The promise then holds from 2 s after the handover, and nothing waits.
+- **A barrier for the lease has no fixed limit, and a reserve at the node.** We first used the readers' call as it was. [Followers could then starve it](../../bugs/gateway/followers-starved-the-lease.md), and [its 10 s stopped a slow log's payments](../../bugs/gateway/lease-gave-up-every-slow-barrier.md).
+- **An upload that had begun before the handover is a cost of the format.** We first listed it as impossible to mend. A review showed that a second encryption, which the validators open only for a batch that has counted, would hide it.
 - **Exposure is told in a header.** We first made it a field of the body, and then saw that this breaks P3: only one process knows it, and a body must be the same at every gateway. An empty `readers` has that fault too, and applications use that list to see that their payee can open the payment.

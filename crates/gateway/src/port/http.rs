@@ -25,7 +25,7 @@ use super::shared::Shared;
 use crate::Refusal;
 use crate::audit::{Fate, Subject, Trail};
 use crate::key_header::idempotency_key;
-use crate::payments::{Payments, Reason, Status, Wait};
+use crate::payments::{Payments, Reason, SharedProof, Status, Wait};
 use crate::proofs::{PROOF_BYTES, Verdict};
 use crate::rights::Right;
 
@@ -120,7 +120,8 @@ async fn submit(
 
     let pay = async {
         attempt.receive([true]).await?;
-        let accepted = payments.accept(vec![draft], Wait::Briefly, None).await?;
+        let proof = SharedProof::default();
+        let accepted = payments.accept(vec![draft], Wait::Briefly, None, &proof).await?;
         drop(room);
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         let status = payments.status_after(&key, outcome).await?;

@@ -19,7 +19,7 @@ use crate::Refusal;
 use crate::api::{self, State};
 use crate::audit::{Attempt, Fate, Subject, Trail};
 use crate::driver::Sequence;
-use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, Wait};
+use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, SharedProof, Wait};
 use crate::request::{self, Draft, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers.
@@ -189,11 +189,11 @@ async fn take(
             let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
             let accept = async {
                 let room = room.clone().acquire_many_owned(count as u32).await;
-                let mut accepted = Vec::new();
+                let (mut accepted, proof) = (Vec::new(), SharedProof::default());
                 for left in (1..=count).rev().step_by(OFFERED) {
                     let mut part = Vec::with_capacity(left.min(OFFERED));
                     part.extend(drafts.by_ref().take(OFFERED));
-                    accepted.push(payments.accept(part, Wait::ForRoom, sequence).await?);
+                    accepted.push(payments.accept(part, Wait::ForRoom, sequence, &proof).await?);
                 }
                 Ok::<_, Refusal>((room.expect("it stays open"), accepted))
             };

@@ -172,7 +172,10 @@ async fn get_batch(
 }
 
 async fn get_head(State(shared): State<Arc<Shared>>, request: Request) -> Result<Response, Failed> {
-    let permit = Permit::of(request.extensions())?;
+    let mut permit = Permit::of(request.extensions())?;
+    if request.headers().contains_key(tidelog_api::PAYING_HEADER) {
+        permit = permit.for_paying();
+    }
     let HeadRequest { challenge, accounts } = only_message(request, &permit).await?;
     let services = shared.services()?;
     let mut barrier = head(&services, &permit, &challenge).await?;

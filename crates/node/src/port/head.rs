@@ -15,6 +15,7 @@ use super::shared::Services;
 use super::storage::off_runtime;
 use super::submissions::Barrier;
 
+/// A payer waits for as long as it likes, since any limit would stop its payments on a slower log.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Orders a barrier that answers `challenge`, and proves it.
@@ -26,7 +27,8 @@ pub async fn head(
     let order =
         async { prove(services, permit, &services.submissions.barrier(challenge).await?).await };
     let late = |_| Rejection::Unavailable("nothing can be ordered here just now".into());
-    timeout(TIMEOUT, services.epochs.while_member(order)).await.map_err(late)?
+    let limit = if permit.is_for_paying() { Duration::MAX } else { TIMEOUT };
+    timeout(limit, services.epochs.while_member(order)).await.map_err(late)?
 }
 
 pub async fn prove(

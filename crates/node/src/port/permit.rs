@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::Extensions;
+use axum::http::{Extensions, HeaderMap};
 use parking_lot::Mutex;
-use tidelog_api::Window;
 use tidelog_api::tidelog_server::SERVICE_NAME;
+use tidelog_api::{PAYING_HEADER, Window};
 use tidelog_core::{Advice, LaneSpeed, PayerHeader};
 use tidelog_listener::{Budget, Charge, Messages, Role};
 use tidelog_net::RateLimiter;
@@ -108,10 +108,15 @@ impl Role for Client {
         keeps_rights
     }
 
-    fn has_priority(&self, path: &str) -> bool {
-        let method = path.strip_prefix('/').and_then(|it| it.strip_prefix(SERVICE_NAME));
-        matches!(method, Some("/Carry" | "/GetChain" | "/GetBatch" | "/GetHandovers"))
-            && self.may_pay()
+    fn has_priority(&self, path: &str, headers: &HeaderMap) -> bool {
+        let is_for_paying =
+            match path.strip_prefix('/').and_then(|it| it.strip_prefix(SERVICE_NAME)) {
+                Some("/Carry" | "/GetChain" | "/GetBatch" | "/GetHandovers") => true,
+                // Readers ask for heads too, and would use the reserve up.
+                Some("/GetHead") => headers.contains_key(PAYING_HEADER),
+                _ => false,
+            };
+        is_for_paying && self.may_pay()
     }
 }
 
@@ -147,6 +152,11 @@ impl Permit {
     pub fn for_paying(self) -> Self {
         let may_pay = self.0.role().may_pay();
         Self(self.0, if may_pay { Purpose::Paying } else { Purpose::Other })
+    }
+
+    /// Whether it is charged to what its client has for paying.
+    pub fn is_for_paying(&self) -> bool {
+        self.1 == Purpose::Paying
     }
 
     /// Names its client to the orderer, which gives each a share of the pending queue.
@@ -291,7 +301,7 @@ impl Permit {
 
     /// The same by the purpose of this permit.
     pub fn own_payer(&self) -> Payer<'_> {
-        self.payer(if self.1 == Purpose::Paying { Right::Submit } else { Right::Read })
+        self.payer(if self.is_for_paying() { Right::Submit } else { Right::Read })
     }
 
     /// An empty bill for an answer that counts against the client's rate of reading.

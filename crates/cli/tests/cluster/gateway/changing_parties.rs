@@ -14,12 +14,12 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use serde_json::Value;
 use tidelog_core::{Account, Envelope, Receipt, Sealed, Slot, ViewKeyFile, ViewKeyring};
-use tidelog_gateway::api::TransactionRequest;
+use tidelog_gateway::api::{Payment, SubmitRequest, TransactionRequest};
 use tokio::time::Instant;
 
 use super::harness::*;
 use super::network::{Mode, Network};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Process};
 
 const PAYERS: [&str; 3] = ["payer-0", "payer-1", "payer-2"];
 /// Every key begins so, and all keys have one length.
@@ -179,20 +179,33 @@ async fn no_payment_leaves_for_a_former_list_of_parties_beside_paused_and_cut_of
     }
 }
 
-/// Its folder `outbox` has the key `exposed` pending, which was sent for a former list of parties.
-async fn with_an_exposed_payment() -> Cluster {
-    let mut cluster = Cluster::running(4);
-    let (gateway, app) = start(&cluster, &["--node=0"]);
+/// Leaves a folder with the keys `exposed` and `exposed-late` pending, which were sent for a former list of
+/// parties. The second is past its deadline. `start` runs a gateway on that folder, with node 0 as its home.
+pub async fn expose_payments(cluster: &mut Cluster, start: impl Fn(&Cluster) -> (Process, App)) {
+    let (gateway, app) = start(cluster);
     app.pay("earlier", "", "10").await;
     (2..4).for_each(|node| cluster.kill(node));
-    tokio::spawn(send(app.post("exposed", "", "10")));
-    app.until_metric("pending", 1).await;
+    let payment = |(key, not_after_ms): (&str, _)| Payment {
+        key: key.into(),
+        data: "10".into(),
+        not_after_ms,
+        ..Payment::default()
+    };
+    let payments = [("exposed", 0), ("exposed-late", 1_000_000_000_000)].map(payment).into();
+    let requests = futures::stream::iter([SubmitRequest { payments }]);
+    let _answers = app.grpc().submit(requests).await.unwrap();
+    app.until_metric("pending", 2).await;
     app.until_metric("unanswered_batches", 1).await;
     drop(gateway);
     (0..2).for_each(|node| cluster.kill(node));
     cluster.start_all();
-    let party = super::sealing::new_key(&cluster, "bob", "bob");
+    let party = super::sealing::new_key(cluster, "bob", "bob");
     cluster.change_charter(&party.each_ref().map(String::as_str));
+}
+
+async fn with_an_exposed_payment() -> Cluster {
+    let mut cluster = Cluster::running(4);
+    expose_payments(&mut cluster, |it| start(it, &["--node=0"])).await;
     cluster
 }
 

@@ -13,6 +13,7 @@ use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
 
 use super::cancellations::delete;
+use super::changing_parties::expose_payments;
 use super::harness::*;
 use super::not_after::NOT_AFTER;
 use super::proofs::{statement_path, verify};
@@ -82,6 +83,11 @@ impl Description {
             let response = client.execute(request).await.unwrap();
             let got = response.status().as_u16();
             let (at, _) = self.visit(format!("{operation}/responses/{got}"));
+            if let Some(value) = response.headers().get("Tidelog-Exposed") {
+                let (header, _) = self.visit(format!("{at}/headers/Tidelog-Exposed"));
+                let value = serde_json::from_slice(value.as_bytes()).unwrap();
+                self.check(child(&header, "schema"), &value);
+            }
             let media = response.headers()["content-type"].to_str().unwrap().split(';').next();
             let content = child(&child(&at, "content"), media.unwrap());
             let text = response.text().await.unwrap();
@@ -260,6 +266,24 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
     fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
     let (_keyless, keyless) = start_with(&cluster, 3, &[]);
     api.expect(200, keyless.get("/v1/log?current=true")).await;
+
+    let flags = ["--payer-key", ".tidelog/payer-1/spare-1.key", "--node=0"];
+    let start_exposing = |cluster: &Cluster| start_in(cluster, "exposing", 4, &flags);
+    expose_payments(&mut cluster, start_exposing).await;
+    let (_gateway, exposing) = start_exposing(&cluster);
+    for (key, status) in [("exposed", 200), ("exposed-late", 410)] {
+        for (status, request) in [
+            (status, exposing.post(key, "", "10")),
+            (200, exposing.get(&format!("/v1/transactions/{key}"))),
+            (200, exposing.get(&format!("/v1/transactions?key={key}"))),
+            (200, delete(&exposing, &format!("/{key}"))),
+            (200, delete(&exposing, &format!("?key={key}"))),
+        ] {
+            api.expect(status, request.try_clone().unwrap()).await;
+            let answer = request.send().await.unwrap();
+            assert_eq!(answer.headers()["Tidelog-Exposed"], "true", "{}", answer.url());
+        }
+    }
 
     // These take mirrors that lie, which the gateway's own tests of refutations have.
     let need_liars = [

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream;
-use tidelog_api::CarryRequest;
 use tidelog_api::tidelog_client::TidelogClient;
+use tidelog_api::{CarryRequest, HeadRequest, PAYING_HEADER, StatusRequest};
 use tidelog_client::{Carrier, Chains, Credentials, Error, Options, State};
 use tidelog_core::{
     Account, Batch, CarryEvent, ChainQuery, CountedBatch, Counting, Digest, DropReason, Envelope,
@@ -448,7 +448,32 @@ async fn a_clients_readers_use_up_neither_the_requests_nor_the_connections_that_
     let slot = carry(&mut carrier, &it.chain(1)).await[1].slot;
     chains.list(at, whole_chain()).await.unwrap().unwrap();
     chains.batch(at, slot).await.unwrap();
+    assert_eq!(chains.end(ACCOUNT).await.unwrap(), slot.next());
+    let lease = chains.lease();
+    timeout(LONG, lease.cover(lease.now())).await.unwrap();
     assert_eq!(Caller::new(address, "gateway").await.get("/v1/status").await, 429);
+    let reader = Caller::stalled(address, "gateway").await;
+    let (refused, _request) = reader.begin("POST", "/tidelog.v1.Tidelog/GetHead").await;
+    let exhausted = (tonic::Code::ResourceExhausted as i32).to_string();
+    assert_eq!(soon(refused).await.unwrap().headers()["grpc-status"], exhausted);
+}
+
+#[tokio::test]
+async fn a_head_for_paying_is_still_awaited_when_a_later_one_for_reading_is_given_up() {
+    let mut it = Paying::start().await;
+    (2..4).for_each(|id| it.cluster.stop(id));
+    let mut stub =
+        TidelogClient::connect(format!("http://{}", it.cluster.addresses[0])).await.unwrap();
+    let (mut payer, mut request) = (stub.clone(), tonic::Request::new(HeadRequest::default()));
+    request.metadata_mut().insert(PAYING_HEADER, "true".parse().unwrap());
+    let resume = async {
+        stub.get_status(StatusRequest::default()).await.unwrap();
+        let refusal = stub.get_head(HeadRequest::default()).await.unwrap_err();
+        assert_eq!(refusal.code(), tonic::Code::Unavailable);
+        (2..4).for_each(|id| it.cluster.run(id));
+    };
+    let (head, ()) = tokio::join!(timeout(LONG, payer.get_head(request)), resume);
+    assert!(head.unwrap().unwrap().into_inner().order.is_some());
 }
 
 #[tokio::test]
