@@ -19,7 +19,7 @@ use crate::error::Lie;
 use crate::lease::Lease;
 use crate::members::numbered;
 use crate::race::first_answer;
-use crate::recent_head::fresh_table;
+use crate::recent_head::{Head, fresh_table};
 use crate::renewal::Renewal;
 use crate::sources::Plan;
 use crate::sources::Role;
@@ -51,6 +51,7 @@ pub struct JudgedBatch {
 pub struct Chains {
     validators: Validators,
     proven: ProvenBlocks,
+    head: Head,
 }
 
 impl Chains {
@@ -62,7 +63,7 @@ impl Chains {
 
     /// The same calls on the connections that `validators` has.
     pub(crate) fn sharing(validators: Validators, proven: ProvenBlocks) -> Self {
-        Self { validators, proven }
+        Self { validators, proven, head: Head::for_paying() }
     }
 
     /// The validators that this client may use: home, and then the others in random order.
@@ -81,6 +82,11 @@ impl Chains {
     /// Starts a lease on the list of parties, on connections of its own. This needs a tokio runtime.
     pub fn lease(&self) -> Lease {
         Lease::start(self.validators.separate())
+    }
+
+    /// As [`Client::head`](crate::Client::head), from what a node reserves for paying.
+    pub async fn head(&self) -> Result<Slot, Error> {
+        self.head.recent(&self.validators).await
     }
 
     /// A slot below which `account` has all its batches that counted before this call. No validator can make

@@ -44,9 +44,15 @@ pub(crate) struct Head {
     known: Arc<Mutex<Option<(Instant, Slot)>>>,
     /// Held by whoever renews it, so that many callers share one barrier.
     renewing: Arc<tokio::sync::Mutex<()>>,
+    is_for_paying: bool,
 }
 
 impl Head {
+    /// One that no readers of the same client can keep from being renewed.
+    pub fn for_paying() -> Self {
+        Self { is_for_paying: true, ..Self::default() }
+    }
+
     /// A slot after all that was saved [`OLDEST`] ago.
     pub async fn recent(&self, validators: &Validators) -> Result<Slot, Error> {
         if let Some(slot) = self.younger_than(OLDEST) {
@@ -67,7 +73,9 @@ impl Head {
 
     /// A slot after all that was saved before this call.
     pub async fn fresh(&self, validators: &Validators) -> Result<Slot, Error> {
-        let (asked, slot) = fresh_head(validators).await?;
+        let question = if self.is_for_paying { FOR_PAYING } else { FOR_READING };
+        let (asked, slot) =
+            barrier(validators, || at_voters(validators), question, Auditor::barrier).await?;
         let mut known = self.known.lock();
         *known = known.max(Some((asked, slot)));
         Ok(slot)

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tidelog_client::{Client, Error, Right};
+use tidelog_client::{Chains, Client, Error, Right};
 use tidelog_core::{Digest, ValidatorId};
 use tokio::time::{sleep, timeout};
 
@@ -40,6 +40,8 @@ pub struct Shared {
     client: Client,
     /// Why no node let it submit at its last try, or read if it only reads.
     trouble: Mutex<Option<Error>>,
+    /// For the probe of readiness, which the applications' reads must not hold up.
+    chains: Chains,
     /// The validators that have let it submit since its start.
     admitted_by: Mutex<BTreeSet<ValidatorId>>,
 }
@@ -60,6 +62,7 @@ impl Shared {
             proofs,
             metrics,
             audit_log,
+            chains: client.chains(),
             client,
             trouble: Mutex::default(),
             admitted_by: Mutex::default(),
@@ -83,7 +86,7 @@ impl Shared {
         self.payments.as_ref().map_or_else(|| self.reads.forks.readiness(), Payments::readiness)?;
         self.denial().map_or(Ok(()), Err)?;
         self.audit_readiness()?;
-        let head = timeout(PROBE_TIMEOUT, self.client.head()).await;
+        let head = timeout(PROBE_TIMEOUT, self.chains.head()).await;
         head.map_err(|_| Refusal::Cluster("no validator shows that the log moves".into()))??;
         Ok(())
     }

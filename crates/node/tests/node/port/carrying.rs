@@ -449,6 +449,7 @@ async fn a_clients_readers_use_up_neither_the_requests_nor_the_connections_that_
     chains.list(at, whole_chain()).await.unwrap().unwrap();
     chains.batch(at, slot).await.unwrap();
     assert_eq!(chains.end(ACCOUNT).await.unwrap(), slot.next());
+    assert!(chains.head().await.unwrap() > slot);
     let lease = chains.lease();
     timeout(LONG, lease.cover(lease.now())).await.unwrap();
     assert_eq!(Caller::new(address, "gateway").await.get("/v1/status").await, 429);
