@@ -10,6 +10,6 @@
 
 A request that a node has lost must still be made again. So the client waits for 60 s, or for as long as it has been trying if that is longer.
 
-**Cost.** Such a gateway takes about two saves for a payment once a save outlasts a lease. A validator of 0.4.0 keeps its 10 s, so upgrade it before a gateway that keeps to it.
+**Cost.** Once a save outlasts a lease, such a gateway takes two to three saves for a payment: 64 and 85 s in the same test on a busy machine, against 34 s without `--via`. A validator of 0.4.0 keeps its 10 s, so upgrade it before a gateway that keeps to it.
 
 **Tests.** `a_gateway_with_one_validator_pays_though_each_barrier_takes_over_10_s` covers the client, and `a_head_for_paying_is_still_awaited_when_a_later_one_for_reading_is_given_up` the node.
