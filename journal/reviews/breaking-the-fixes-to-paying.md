@@ -65,4 +65,4 @@ The developers added this part.
 | Two checks of `exposed` were lost. | The test of `openapi.json` has both again, for every way to ask about a key. |
 | An upload before a change of parties is no impossibility. | [The manual](../../docs/internals/sealing.md#an-upload-before-a-change-of-parties) calls it a cost of the format. |
 
-The two leads, and the narrower answer for a reused key, were not followed up with these fixes.
+The lead on a key that is postponed twice is fixed. The narrower answer for a reused key was not taken, since every retry would need a barrier. The lead on a withdrawn payment that is not called exposed is still open, and has only been read.
