@@ -41,7 +41,8 @@ pub fn fsck_shard(
     let (me, sizes) = (opening.settings.me, opening.sizes.clone());
     let disk = if forgets { disk } else { Arc::new(ScratchDisk::over(disk)) };
     let missing = missing_files(&Files::new(disk.clone()))?;
-    let store = ShardStore::open(disk.clone(), archive, opening)?;
+    // Only a start raises the format.
+    let store = ShardStore::open_with(disk.clone(), archive, opening, |_, _| Ok(()))?;
     let (mut report, mut next) = (ShardInspection::default(), Slot(0));
     while let leaves @ [.., last] = &store.leaves(next..Slot(u64::MAX), LISTED_SLOTS)?[..] {
         let lost_copies = store.lost_copies(leaves)?;

@@ -78,6 +78,10 @@ pub struct Lineage {
     /// link can lead to that one, and it may still vouch for the disk there.
     #[serde(skip)]
     pub has_twin: bool,
+    /// Whether nothing in it shows that it was written in this folder. Release 0.4.0 named no
+    /// folder, and an inode number alone holds only within one volume.
+    #[serde(skip)]
+    pub is_untied: bool,
     /// Whether the validator has found damage that its disk could not write down (rule S5).
     #[serde(skip)]
     pub has_unsaved_findings: bool,
@@ -109,8 +113,8 @@ struct StoredLineage {
 /// What follows a [`StoredLineage`], except in those of release 0.4.0.
 #[derive(Default, Serialize, Deserialize)]
 struct Appendix {
-    /// The folder that it was written to.
-    folder: Option<FileId>,
+    /// The folder that it was written to, and the id of that folder's file system.
+    folder: Option<(FileId, u64)>,
     has_twin: bool,
     has_unsaved_findings: bool,
 }
@@ -263,16 +267,31 @@ impl Witness {
             lineage.gone.clear();
         }
         // From any other copy a link leads to the original, and a retired original vouches for nothing.
-        lineage.has_twin |= lineage.site == Some(self.site())
+        if lineage.site == Some(self.site())
             && lineage.successor.is_none()
-            && folder.zip(self.folder_id()?).is_some_and(|(was, is)| !was.is_same_file(is));
+            && let Some((is, volume)) = self.folder_id()?
+        {
+            lineage.has_twin |= folder.is_some_and(|(was, _)| !was.is_same_file(is));
+            // Some file systems get a new id at a mount, so another id proves no copy.
+            lineage.is_untied = folder.is_none_or(|(was, on)| !was.are_dated(is) && on != volume);
+        }
         Ok(Some(lineage))
     }
 
-    /// Whether the lineage that was last read could be copied to another folder unnoticed.
-    pub fn is_untied(&self) -> bool {
-        let is_folder = matches!(self.place, Place::Folder(..));
-        is_folder && self.stored_lineage().is_some_and(|(_, it)| it.folder.is_none())
+    /// Whether its files may have been copied here together with the folder of `store`. It takes
+    /// the `lineage` that was read after the notes.
+    ///
+    /// Only a tied lineage, or notes that are older than the journal's original, rule that out.
+    /// Any copy of the notes that has that journal's stamps was made later.
+    pub fn may_have_come_with(&self, store: &Store, lineage: Option<&Lineage>) -> bool {
+        let Place::Folder(_, Some(Seen { notes, .. })) = &self.place else { return false };
+        let is_older = |note: &PathBuf| {
+            let both = fs::metadata(note).ok().zip(store.safety.original());
+            both.is_some_and(|(note, journal)| FileId::of(&note).is_older_than(journal))
+        };
+        store.is_copy()
+            && lineage.map_or(!notes.is_empty(), |it| it.is_untied)
+            && (notes.is_empty() || !notes.iter().all(is_older))
     }
 
     /// Replaces its lineage, durably. That and the note must have been read, and again after any error.
@@ -280,8 +299,9 @@ impl Witness {
         let writes = self.stored_lineage().map_or(0, |it| it.0.writes) + 1;
         let (tag, place) = (LINEAGE_TAG.into(), self.resolved_site()?);
         let stored = StoredLineage { tag, writes, place, lineage: lineage.clone() };
-        let Lineage { has_twin, has_unsaved_findings, .. } = *lineage;
-        let appendix = Appendix { folder: self.folder_id()?, has_twin, has_unsaved_findings };
+        let Lineage { has_twin, is_untied, has_unsaved_findings, .. } = *lineage;
+        let folder = self.folder_id()?.filter(|_| !is_untied);
+        let appendix = Appendix { folder, has_twin, has_unsaved_findings };
         let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&(stored, appendix))));
         match &self.place {
             Place::Archive(archive, _) => archive
@@ -302,9 +322,11 @@ impl Witness {
         Ok(Site::Folder(folder.to_string_lossy().into_owned()))
     }
 
-    fn folder_id(&self) -> io::Result<Option<FileId>> {
+    fn folder_id(&self) -> io::Result<Option<(FileId, u64)>> {
         let Place::Folder(folder, _) = &self.place else { return Ok(None) };
-        Ok(Some(FileId::of(&fs::metadata(folder).map_err(|cause| naming(folder, cause))?)))
+        let file = fs::metadata(folder).map_err(|cause| naming(folder, cause))?;
+        let volume = rustix::fs::statvfs(folder).map_err(|cause| naming(folder, cause.into()))?;
+        Ok(Some((FileId::of(&file), volume.f_fsid)))
     }
 
     fn stored_lineage(&self) -> Option<(StoredLineage, Appendix)> {
@@ -447,9 +469,19 @@ mod tests {
         fs::create_dir(&folder).unwrap();
         fs::write(folder.join(&name), witness.encode(&stored)).unwrap();
         witness.read::<u64>().unwrap();
-        assert!(witness.read_lineage().unwrap() == Some(lineage.clone()) && witness.is_untied());
-        witness.write_lineage(&lineage).unwrap();
-        assert!(witness.read_lineage().unwrap() == Some(lineage) && !witness.is_untied());
+        let untied = Lineage { is_untied: true, ..lineage.clone() };
+        assert_eq!(witness.read_lineage().unwrap().as_ref(), Some(&untied));
+        // A lineage that names only an inode number is tied only on the same volume.
+        let (id, volume) = witness.folder_id().unwrap().unwrap();
+        for (on, expected) in [(volume, &lineage), (!volume, &untied)] {
+            let appendix = Appendix { folder: Some((id.undated(), on)), ..Appendix::default() };
+            fs::write(folder.join(&name), witness.encode(&(&stored, appendix))).unwrap();
+            assert_eq!(witness.read_lineage().unwrap().as_ref(), Some(expected));
+        }
+        for lineage in [untied, lineage] {
+            witness.write_lineage(&lineage).unwrap();
+            assert_eq!(witness.read_lineage().unwrap(), Some(lineage));
+        }
 
         // A time of birth is no finer than a tick of the kernel.
         let birth = |it: &Path| FileId::of(&it.metadata().unwrap());

@@ -20,6 +20,7 @@ is copied into the same folder is an old witness and no second one. A new flag f
 have said just what `--gone` says.
 
 **What is left.** A clone of the whole device has the same identity, and `--gone` cannot be checked.
+This fix had three holes, which [a second one](untied-witness-passed-for-its-original.md) closes.
 
 **Cost.** A move of the files now takes `witness --gone`, since nothing tells it from a copy. A file system with
 neither times of birth nor lasting inode numbers would ask for that after each mount, and is unfit for a witness.

@@ -115,7 +115,9 @@ impl Gate {
                 lineage.former.insert(site);
             }
             Appointment::Gone(site) => {
-                lineage.has_twin &= site != self.site();
+                if site == self.site() {
+                    (lineage.has_twin, lineage.is_untied) = (false, false);
+                }
                 lineage.gone.insert(site);
                 lineage.has_gap = true;
             }
@@ -128,11 +130,29 @@ impl Gate {
     /// of `store` names this witness, and that has neither a note nor a lineage.
     pub(super) fn require_none_left_behind(&mut self, store: &Store) -> io::Result<()> {
         let has_no_note = self.witness.read::<WitnessStamp>()?.is_empty();
-        let is_named = store.witnessed().is_some_and(|it| it.site == self.site());
-        match self.witness.read_lineage()? {
-            None if is_named && has_no_note => Err(Obstacle::Emptied(self.site()).error(None)),
-            Some(lineage) if lineage.has_twin => Err(Obstacle::Twin(self.site()).error(None)),
-            _ => Ok(()),
+        let (site, lineage) = (self.site(), self.witness.read_lineage()?);
+        let named = store.witnessed().map(|it| it.site);
+        if lineage.is_none() && has_no_note && named.as_ref() == Some(&site) {
+            return Err(Obstacle::Emptied(site).error(None));
+        }
+        if lineage.as_ref().is_some_and(|it| it.has_twin)
+            || self.witness.may_have_come_with(store, lineage.as_ref())
+        {
+            return Err(Obstacle::Twin(site).error(None));
+        }
+        // After the word no start knows that the folder was a copy, so the last witness is judged
+        // now. A start waits for one that is out of reach.
+        let gone = lineage.unwrap_or_default().gone;
+        let may_be_a_copy = |site: &Site| -> io::Result<bool> {
+            let mut former = (self.surroundings.open)(site)?;
+            former.read::<WitnessStamp>()?;
+            let lineage = former.read_lineage()?;
+            Ok(former.may_have_come_with(store, lineage.as_ref()))
+        };
+        let former = named.filter(|it| matches!(it, Site::Folder(_)) && *it != site);
+        match former.filter(|it| !gone.contains(it) && may_be_a_copy(it).unwrap_or(false)) {
+            Some(former) => Err(Obstacle::Twin(former).error(None)),
+            None => Ok(()),
         }
     }
 
@@ -150,7 +170,7 @@ impl Gate {
         }
         lineage.former.extend(listed.iter().filter(|it| **it != site).cloned());
         lineage.site.get_or_insert(site.clone());
-        lineage.has_had_note = true;
+        (lineage.has_had_note, lineage.is_untied) = (true, false);
 
         let has_no_doubt = lineage.links().all(|it| *it == site) && !lineage.has_gap;
         let known = store.witnessed().filter(|it| has_no_doubt && it.site == site);

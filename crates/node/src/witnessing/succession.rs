@@ -70,9 +70,10 @@ pub(super) enum Obstacle {
     )]
     OutOfReach(Site),
     #[error(
-        "the files of its witness, {0}, were copied or moved there from another folder with that path, as \
-         on another machine, where they might still vouch for an old disk. Delete this validator's files \
-         in the original folder, or make sure that it is destroyed. Then run `tidelog witness --config \
+        "the files of its witness, {0}, were copied or moved there from another folder with that path, or \
+         may have come there with the copy of its data. On another machine they might still vouch for \
+         an old disk. Delete this validator's files in any such folder, or make sure that it is \
+         destroyed. Then run `tidelog witness --config \
          FILE --gone '{0}'`"
     )]
     Twin(Site),
@@ -124,7 +125,7 @@ impl Succession {
         let (site, notes) = (present.site(), present.read_marked()?);
         let (stamps, stored) = (stamps_of(&notes), present.read_lineage()?);
         let mut listed = store.witnesses().map_err(io::Error::other)?;
-        let lineage = match &stored {
+        let mut lineage = match &stored {
             Some(lineage) => lineage.clone(),
             // The last release kept no lineage, and did not wait for its former witnesses.
             None if around.has_last_stamp(store, &site, &stamps) => {
@@ -133,6 +134,7 @@ impl Succession {
             None => Lineage::default(),
         };
         let (is_new, was_listed) = (lineage.site.is_none(), listed.contains(&site));
+        lineage.has_twin |= !is_new && present.may_have_come_with(store, stored.as_ref());
         if is_new && listed.is_empty() {
             listed.extend(around.first_witness.clone());
         }
@@ -204,8 +206,11 @@ impl Succession {
         // A note of the last release has no lineage, so something else must say that it is the newest.
         let is_named = self.is_rehearsal || self.lineage.former.contains(site);
         let is_last = is_named && !stamps.is_empty() || around.has_last_stamp(store, site, &stamps);
+        let may_be_a_copy =
+            (lineage.is_some() || !is_named) && witness.may_have_come_with(store, lineage.as_ref());
         let lineage = lineage.or(is_last.then(Lineage::default));
-        let lineage = lineage.ok_or_else(|| io::Error::other("no lineage is there"))?;
+        let mut lineage = lineage.ok_or_else(|| io::Error::other("no lineage is there"))?;
+        lineage.has_twin |= may_be_a_copy;
         self.notes.extend(notes);
         Ok(Former { witness, stamps, lineage })
     }
@@ -292,7 +297,7 @@ impl Succession {
     }
 
     fn store(&mut self, present: &mut Witness, lineage: Lineage) -> io::Result<()> {
-        if self.stored.as_ref() != Some(&lineage) || present.is_untied() {
+        if self.stored.as_ref() != Some(&lineage) {
             present.write_lineage(&lineage)?;
             self.stored = Some(lineage);
         }

@@ -16,8 +16,8 @@ use tidelog_core::{BlockNumber, Digest, NodeId, Thresholds, ValidatorId};
 use tidelog_node::{Appointment, Gate, Surroundings};
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_store::{
-    Archive, ArchiveKey, Commit, FolderArchive, Maintenance, MemoryDisk, Owner, Settings, Site,
-    Store, Witness,
+    Archive, ArchiveKey, Commit, FolderArchive, Lineage, Maintenance, MemoryDisk, Owner, Settings,
+    Site, Store, Witness,
 };
 
 /// The objects of every place that has been a witness, or is about to be.
@@ -317,4 +317,51 @@ fn a_backup_beside_an_emptied_witness_is_not_trusted_whatever_its_operator_says(
     let testimony = history.gate().consult(&store).unwrap();
     let is_exposed = testimony.is_lost || testimony.stamps.iter().any(|it| it.counter > last);
     assert!(is_exposed, "known issue: a false word makes it trust a disk that lacks a vote");
+}
+
+/// The witness is not told if the process stops first, or if it fails too. A mirror has none.
+#[test]
+#[should_panic(expected = "known issue")]
+fn damage_that_neither_the_disk_nor_the_witness_has_taken_note_of_outlasts_a_restart() {
+    let history = History::new(0);
+    let files = history.disk.files.clone();
+    let start = || {
+        let archive = Arc::new(FolderArchive::new(files.clone()));
+        let (store, _) = Store::open(files.clone(), archive, settings()).unwrap();
+        history.gate().consult(&store).unwrap();
+        store
+    };
+    let store = start();
+    files.fail_writes(Some(""));
+    store.search_everything().unwrap_err();
+    drop(store);
+    files.fail_writes(None);
+    assert!(start().health().is_searching, "known issue: a restart forgets the finding");
+}
+
+/// An empty disk has no journal that could show the witness to be a copy.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_copy_of_a_witness_of_0_4_0_beside_an_empty_disk_waits_until_the_original_is_gone() {
+    let (root, owner) = (tempfile::tempdir().unwrap(), settings().owner());
+    let (folder, original) = (root.path().join("notes"), root.path().join("original"));
+    let open =
+        || Witness::in_folder(folder.clone(), owner, ArchiveKey::derive(&[1; 32], owner.cluster));
+    let mut witness = open();
+    std::fs::create_dir(&folder).unwrap();
+    witness.read::<WitnessStamp>().unwrap();
+    witness.write(&WitnessStamp { incarnation: 1, counter: 1, block: BlockNumber(0) }).unwrap();
+    let lineage = Lineage { site: Some(witness.site()), is_untied: true, ..Lineage::default() };
+    witness.write_lineage(&lineage).unwrap();
+    std::fs::rename(&folder, &original).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    for file in std::fs::read_dir(&original).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), folder.join(file.file_name())).unwrap();
+    }
+
+    let files = Arc::new(MemoryDisk::new(0));
+    let archive = Arc::new(FolderArchive::new(files.clone()));
+    let (store, _) = Store::open(files, archive, settings()).unwrap();
+    let testimony = Gate::new(open(), Surroundings::default()).consult(&store);
+    assert!(testimony.is_err(), "known issue: the copy passes for the original");
 }

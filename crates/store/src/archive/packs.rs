@@ -173,7 +173,7 @@ impl Packs {
     }
 
     /// All packs that may hold `slot`, and whether the catalogue has each.
-    fn candidates(&self, section: Section, slot: Slot) -> Result<Vec<(Entry, bool)>> {
+    pub(super) fn candidates(&self, section: Section, slot: Slot) -> Result<Vec<(Entry, bool)>> {
         let mut entries = self.catalogue.find(section, slot.0..slot.next().0)?;
         let strays = self.strays(section, slot, &entries)?;
         entries.retain(|it| it.slots.contains(slot));
@@ -259,6 +259,11 @@ impl Packs {
     /// Has the next read of `path` go to the archive.
     pub(super) fn forget_pack(&self, path: PackPath) {
         self.note_put(path, 0);
+    }
+
+    /// The same for a pack that is not suspected, so its folder is not listed again.
+    pub(super) fn uncache(&self, path: PackPath) {
+        self.cached.lock().packs.pop(&path);
     }
 
     /// Notes that a put of so many `bytes` may have changed `path`.

@@ -10,7 +10,7 @@ use tidelog_core::{Digest, Slot};
 
 use super::{
     catalogue::Entry,
-    name::Section,
+    name::{PackPath, Section},
     packs::Packs,
     upload::{ReadBack, Upload},
 };
@@ -22,6 +22,35 @@ use crate::{
 /// A slow log is copied in thousands of small packs for each segment. Other work gets a turn after
 /// so many.
 const PACKS_AT_ONCE: usize = 64;
+
+/// For how many steps of maintenance a reading stands. They come about 100 ms apart.
+const STEPS_PER_READING: u32 = 30;
+
+/// What has been secured, and could not be deleted yet. The memory is short, since the archive may
+/// lose it meanwhile. Without any, a disk that fails would have it downloaded ten times a second.
+#[derive(Default)]
+pub(crate) struct Secured<T>(Option<T>, u32);
+
+impl<T> Secured<T> {
+    /// Notes that `what` has just been read back.
+    pub fn note(&mut self, what: T) {
+        *self = Self(Some(what), STEPS_PER_READING);
+    }
+
+    /// Call it first at each step, also at one that fails or ends before it comes to a deletion.
+    pub fn age(&mut self) {
+        self.1 = self.1.saturating_sub(1);
+    }
+
+    /// What may be deleted without reading it again.
+    pub fn get(&self) -> Option<&T> {
+        self.0.as_ref().filter(|_| self.1 > 0)
+    }
+
+    pub fn forget(&mut self) {
+        self.0 = None;
+    }
+}
 
 /// What the reading of these packs counts for in a scrub. A bucket charges for each request, so a
 /// small one counts as much as makes that 20 a second.
@@ -102,6 +131,17 @@ impl Packs {
             self.forget_pack(entry.path);
         }
         Ok(is_sound.then_some(scan.frames))
+    }
+
+    /// Takes the packs that may hold the log's `slot` out of the cache, unless they are among the
+    /// `fresh` ones, to which it adds them.
+    pub fn refresh(&self, slot: Slot, fresh: &mut BTreeSet<PackPath>) -> Result<()> {
+        for (entry, _) in self.candidates(Section::Log, slot)? {
+            if fresh.insert(entry.path) {
+                self.uncache(entry.path);
+            }
+        }
+        Ok(())
     }
 
     /// The last packs of `section` that end within `left`. They are taken off its end.

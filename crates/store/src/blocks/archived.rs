@@ -161,6 +161,7 @@ impl Blocks {
     /// Moves the oldest segment to the archive if the disk is crowded, and says whether it did.
     pub(crate) fn move_oldest(&self, reserve: &Reserve) -> Result<bool> {
         let mut uploaded = self.overflow.uploaded.lock();
+        uploaded.age();
         if self.overflow.bytes.lock().is_none() {
             self.measure()?;
         }
@@ -188,7 +189,7 @@ impl Blocks {
         }
         let (old, recent): (Vec<_>, Vec<_>) =
             frames.into_iter().partition(|(_, full)| full.block.number.0 < local_from);
-        if *uploaded != Some(segment) {
+        if uploaded.get() != Some(&segment) {
             let tagged = |(_, full): &(Location, FullBlock)| {
                 let bytes = codec::encode(full);
                 (Slot(full.block.number.0), (bytes.clone(), key.tag_over(PURPOSE, &bytes)))
@@ -196,7 +197,9 @@ impl Blocks {
             let old = BTreeMap::from_iter(old.iter().map(tagged));
             self.packs.secure(&Upload::of(Section::Blocks, &old))?;
             // Recent blocks may be old at the next try, and must then be put too.
-            *uploaded = recent.is_empty().then_some(segment);
+            if recent.is_empty() {
+                uploaded.note(segment);
+            }
         }
         reserve.lend_to(|| self.losses.save().and_then(|()| self.packs.catalogue.save()))?;
         reserve.lend_to(|| self.delete_first(segment, &recent))?;

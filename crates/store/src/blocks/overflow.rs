@@ -13,6 +13,8 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_core::{BlockNumber, FullBlock, Slot};
 
+use crate::archive::read_back::Secured;
+
 const FETCHED_BLOCKS: NonZeroUsize = NonZeroUsize::new(1024).unwrap();
 
 #[derive(Clone, Copy, PartialEq)]
@@ -30,7 +32,7 @@ pub(super) struct Overflow {
     /// A smaller budget would only have the newest blocks go round and round.
     pub least_bytes: AtomicU64,
     /// The segment that is in the archive, and that there was no room to delete.
-    pub uploaded: Mutex<Option<u32>>,
+    pub uploaded: Mutex<Secured<u32>>,
     /// Where the archived blocks ended at the last look, by number and by slot.
     pub end: Mutex<(u64, Slot)>,
     pub wishes: Mutex<VecDeque<Wish>>,

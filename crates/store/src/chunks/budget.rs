@@ -39,6 +39,11 @@ impl Budget {
         (size + Draft::EMPTY).max((self.bytes >> 14).min(4096))
     }
 
+    /// Above this, the chunks of thinned slots leave while a bucket can still show that it has them.
+    pub fn evicts_thinned_at(self) -> u64 {
+        self.bytes / 16 * 2
+    }
+
     pub fn evicts_at(self) -> u64 {
         self.bytes / 16 * 10
     }

@@ -7,7 +7,7 @@
 //! | ordered, and unclean or not yet retrieved | spilled to the archive |
 //! | parked, or not known to be ordered | copied to the newest segment; lanes' quotas and accounts' rooms bound these |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidelog_core::Slot;
 
@@ -25,7 +25,7 @@ use crate::{
 };
 
 impl Chunks {
-    /// Evicts the oldest segment if the store is crowded, and says whether it did.
+    /// Evicts the oldest segment if the store is crowded or its slots are thinned, and says whether it did.
     pub fn evict(
         &self,
         blocks: &Blocks,
@@ -34,16 +34,44 @@ impl Chunks {
         reserve: &Reserve,
     ) -> Result<bool> {
         let mut rounds = self.rounds.lock();
+        self.uploaded.lock().age();
         let known = (blocks.newest_number(), blocks.first_gap().map(|gap| gap.start));
         if rounds.blocks != known {
-            *rounds = Rounds { fruitless: 0, blocks: known };
+            (rounds.fruitless, rounds.blocks) = (0, known);
         }
-        if !self.is_crowded() || rounds.fruitless >= self.index.lock().charges.len() {
+        let is_due = self.is_crowded()
+            || packs.access.is_remote()
+                && packs.access.is_readable()
+                && self.is_oldest_thinned(&mut rounds, blocks, log)?;
+        if !is_due || rounds.fruitless >= self.index.lock().charges.len() {
             return Ok(false);
         }
-        let frees_some = self.evict_oldest(blocks, packs, reserve, |slot| log.gives_back(slot))?;
+        let mut fresh = BTreeSet::new();
+        let needless = |slot| log.gives_back(slot, &mut fresh);
+        let frees_some = self.evict_oldest(blocks, packs, reserve, needless)?;
         rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
         Ok(true)
+    }
+
+    /// Whether the log has thinned all slots that were ordered when the oldest segment was closed.
+    /// Such chunks cannot be dropped while the bucket is down (rule S12), so they would take the
+    /// room that the validator needs to go on voting then.
+    fn is_oldest_thinned(
+        &self,
+        rounds: &mut Rounds,
+        blocks: &Blocks,
+        log: &WholeLog,
+    ) -> Result<bool> {
+        if self.used() <= self.budget.evicts_thinned_at() {
+            return Ok(false);
+        }
+        let segments = self.segments();
+        if let Some((_, end)) = rounds.mark.filter(|(newest, _)| segments.start < *newest) {
+            return Ok(end < log.thinned_below());
+        }
+        let end = blocks.newest()?.map(|it| it.block.end_slot());
+        rounds.mark = segments.end.checked_sub(1).zip(end);
+        Ok(false)
     }
 
     /// Evicts the oldest segment, drops the chunks of the slots that are `needless`, and says whether
@@ -53,7 +81,7 @@ impl Chunks {
         blocks: &Blocks,
         packs: &Packs,
         reserve: &Reserve,
-        needless: impl Fn(Slot) -> Result<bool>,
+        needless: impl FnMut(Slot) -> Result<bool>,
     ) -> Result<bool> {
         let segment = self.oldest_closed()?;
         let (mut copied, spilled) = self.sort(segment, blocks, needless)?;
@@ -91,7 +119,7 @@ impl Chunks {
             }
             replaced => replaced?,
         }
-        self.uploaded.lock().clear();
+        self.uploaded.lock().forget();
         Ok(self.charge_all(&copied) < held)
     }
 
@@ -100,7 +128,7 @@ impl Chunks {
         &self,
         segment: u32,
         blocks: &Blocks,
-        needless: impl Fn(Slot) -> Result<bool>,
+        mut needless: impl FnMut(Slot) -> Result<bool>,
     ) -> Result<(Vec<Stored>, BTreeMap<Slot, Stored>)> {
         let is_indexed = |(location, stored): &(Location, Stored)| {
             let (digest, index) = (stored.header.digest(), self.index.lock());
@@ -147,9 +175,9 @@ impl Chunks {
 
     fn spill(&self, chunks: &BTreeMap<Slot, Stored>, packs: &Packs) -> Result<()> {
         let (mut uploaded, slots) = (self.uploaded.lock(), Vec::from_iter(chunks.keys().copied()));
-        if *uploaded != slots {
+        if uploaded.get() != Some(&slots) {
             packs.secure(&Upload::of(Section::Spilled, chunks))?;
-            *uploaded = slots;
+            uploaded.note(slots);
         }
         Ok(())
     }

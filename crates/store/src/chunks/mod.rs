@@ -25,6 +25,7 @@ use self::{budget::Budget, footprint::Written};
 pub(crate) use self::{footprint::Footprint, stored::Stored};
 use crate::{
     Result, Settings,
+    archive::read_back::Secured,
     disk::Files,
     format::{Draft, Location, Series, default_if_absent},
     losses::Losses,
@@ -61,7 +62,7 @@ pub(crate) struct Chunks {
     /// Held throughout an eviction.
     rounds: Mutex<Rounds>,
     /// What the last eviction has put in the archive, if it failed after that. The next need not upload it again.
-    uploaded: Mutex<Vec<Slot>>,
+    uploaded: Mutex<Secured<Vec<Slot>>>,
 }
 
 /// Evictions in a row that freed nothing. Once they have gone round the whole store, another is
@@ -70,6 +71,8 @@ pub(crate) struct Chunks {
 struct Rounds {
     fruitless: usize,
     blocks: (Option<BlockNumber>, Option<BlockNumber>),
+    /// A segment that was the newest, and where the ordered slots ended then.
+    mark: Option<(u64, Slot)>,
 }
 
 #[derive(Default)]

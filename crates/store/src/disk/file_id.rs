@@ -23,6 +23,23 @@ impl FileId {
         Self { inode: file.ino(), birth: birth.filter(|it| !it.is_zero()) }
     }
 
+    /// The same on a file system that keeps no times of birth.
+    #[cfg(test)]
+    pub(crate) fn undated(self) -> Self {
+        Self { birth: None, ..self }
+    }
+
+    /// Whether it is known to have been created before the `other`.
+    pub(crate) fn is_older_than(self, other: Self) -> bool {
+        self.birth.zip(other.birth).is_some_and(|(one, other)| one < other)
+    }
+
+    /// Whether the two can be compared by more than their inode numbers, which other file systems
+    /// have too.
+    pub(crate) fn are_dated(self, other: Self) -> bool {
+        self.birth.and(other.birth).is_some()
+    }
+
     /// The time of birth decides where both have one. A copy often gets the inode number of the file
     /// that was deleted to make way for it, and some file systems make the numbers up at each mount.
     pub fn is_same_file(self, other: Self) -> bool {

@@ -41,7 +41,7 @@ use self::{
 };
 use crate::{
     Result, Settings,
-    archive::packs::Packs,
+    archive::{packs::Packs, read_back::Secured},
     disk::Files,
     format::{Location, Origin, Runs},
     index::{Index, Kind, Surroundings},
@@ -95,7 +95,7 @@ pub struct WholeLog {
     writer: Writer<Appender>,
     /// Held throughout a thinning. If the last one had no room to delete its segment, it has that segment's
     /// number and the first slot of the next, so that it is not uploaded again.
-    thinning: Mutex<Option<(u32, Slot)>>,
+    thinning: Mutex<Secured<(u32, Slot)>>,
     adoption: Mutex<Adoption>,
     /// How many steps have passed since slots were last copied ahead.
     steps_since_copy: Mutex<u32>,

@@ -1,11 +1,15 @@
 //! Reading the whole log: a slot from its segment or else the archive, and proofs from the tree.
 
-use std::{ops::Range, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeSet, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use tidelog_core::{Chunk, Digest, Header, Leaf, Recoding, Slot};
 
 use super::{Archived, FOLDER, Held, Judged, LogEntry, Row, WholeLog, list};
-use crate::{Result, archive::name::Section, format::Draft};
+use crate::{
+    Result,
+    archive::name::{PackPath, Section},
+    format::Draft,
+};
 
 /// No frame of a leaf and a header alone is larger.
 const BARE_FRAME_BYTES: u64 = 2048;
@@ -258,13 +262,16 @@ impl WholeLog {
     }
 
     /// The same, but it reads the batch or its chunk to be sure (rule S12). What cannot be read
-    /// now does not count.
-    pub(crate) fn gives_back(&self, slot: Slot) -> Result<bool> {
+    /// now does not count, and the cache answers only for the packs that are `fresh`.
+    pub(crate) fn gives_back(&self, slot: Slot, fresh: &mut BTreeSet<PackPath>) -> Result<bool> {
         if !self.can_encode(slot)? {
             return Ok(false);
         }
         Ok(match self.needs_archive(slot) {
-            true => matches!(self.archived(slot), Ok(Some(_))),
+            true => {
+                self.packs.refresh(slot, fresh).is_ok()
+                    && matches!(self.archived(slot), Ok(Some(_)))
+            }
             false => matches!(self.read(slot), Ok(Some(Held::Whole(_)))),
         })
     }

@@ -30,6 +30,7 @@ impl WholeLog {
     /// Moves the oldest segment to the archive if the log is crowded, and says whether it did.
     pub(crate) fn thin(&self, reserve: &Reserve) -> Result<bool> {
         if !self.is_crowded() {
+            self.thinning.lock().age();
             return Ok(false);
         }
         self.thin_oldest(reserve).map(|()| true)
@@ -37,17 +38,18 @@ impl WholeLog {
 
     pub(super) fn thin_oldest(&self, reserve: &Reserve) -> Result<()> {
         let mut uploaded = self.thinning.lock();
+        uploaded.age();
         let segment = self.oldest_closed()?;
         let delete = |thinned_below| {
             self.losses.save()?;
             self.packs.catalogue.save()?;
             self.write(|appender| appender.delete_first(self, segment, thinned_below))
         };
-        let thinned_below = match uploaded.take().filter(|(it, _)| *it == segment) {
-            Some((_, thinned_below)) => thinned_below,
+        let thinned_below = match uploaded.get().filter(|(it, _)| *it == segment) {
+            Some((_, thinned_below)) => *thinned_below,
             None => {
                 let archived = self.as_archived(segment)?;
-                match self.upload(segment, &archived) {
+                let thinned_below = match self.upload(segment, &archived) {
                     // Only an archive in a folder fails like this, and that shares the disk.
                     Err(Error::Archive { cause, .. })
                         if is_full(&cause) && !self.settings.archives_whole() =>
@@ -55,7 +57,9 @@ impl WholeLog {
                         return reserve.without(|| delete(self.upload(segment, &archived)?));
                     }
                     outcome => outcome?,
-                }
+                };
+                uploaded.note((segment, thinned_below));
+                thinned_below
             }
         };
         let deleted = match reserve.lend_to(|| delete(thinned_below)) {
@@ -64,8 +68,9 @@ impl WholeLog {
             }
             deleted => deleted,
         };
-        let lacks_room = deleted.as_ref().is_err_and(Error::is_for_want_of_room);
-        *uploaded = lacks_room.then_some((segment, thinned_below));
+        if !deleted.as_ref().is_err_and(Error::is_for_want_of_room) {
+            uploaded.forget();
+        }
         deleted
     }
 

@@ -99,6 +99,9 @@ pub(crate) struct State {
     /// This follows the footprint in the first group, together with the file's identity.
     #[serde(skip)]
     pub binding: Binding,
+    /// The file that this journal is a copy of. Only the opening that has found that out knows it.
+    #[serde(skip)]
+    pub original: Option<FileId>,
     /// This ends each group, where earlier releases pass over it.
     #[serde(skip)]
     pub witnessed: Option<Witnessed>,
@@ -154,6 +157,7 @@ impl State {
             own,
             chunks,
             binding,
+            original: None,
             witnessed,
             marks,
         }
@@ -171,7 +175,7 @@ impl State {
             && let Some((_, written_to)) = binding(&scan)
             && !written_to.is_same_file(files.identity(PATH)?)
         {
-            state.binding = Binding::Copied;
+            (state.binding, state.original) = (Binding::Copied, Some(written_to));
         }
         Ok(state.ok_or(Loss::Damaged))
     }

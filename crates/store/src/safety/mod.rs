@@ -216,6 +216,10 @@ impl Safety {
         self.state.read().binding == Binding::Copied
     }
 
+    pub fn original(&self) -> Option<crate::FileId> {
+        self.state.read().original
+    }
+
     pub fn witnessed(&self) -> Option<Witnessed> {
         self.state.read().witnessed.clone()
     }

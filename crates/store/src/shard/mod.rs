@@ -25,10 +25,11 @@ use tidelog_core::{Leaf, Sizes, Slot, TopicSlot};
 
 use self::{local::Local, remote::Remote};
 use crate::{
-    Archive, Disk, Error, Health, LogEntry, Opening, Result,
+    Archive, Disk, Error, Health, LogEntry, Opening, Owner, Result,
     archive::{
         name::{PackPath, Section},
         packs::Packs,
+        read_back::Secured,
         upload::STEPS_BETWEEN_COPIES,
     },
     copy_scrub::CopyScrub,
@@ -50,7 +51,7 @@ pub struct ShardStore {
     reserve: Reserve,
     /// Held throughout a step of maintenance. It has the segment that is in the archive, and that
     /// there was no room to delete.
-    uploaded: Mutex<Option<u32>>,
+    uploaded: Mutex<Secured<u32>>,
     copying: Mutex<Copying>,
     scrub: Mutex<CopyScrub>,
     /// The free bytes of the disk at the last look.
@@ -73,11 +74,20 @@ impl ShardStore {
         archive: Arc<dyn Archive>,
         opening: impl Into<Opening>,
     ) -> Result<Self> {
-        let Opening { settings, sizes } = opening.into();
+        Self::open_with(disk, archive, opening.into(), Owner::renew)
+    }
+
+    /// The same with another way to `renew` the folder's format, which locks earlier releases out.
+    pub(crate) fn open_with(
+        disk: Arc<dyn Disk>,
+        archive: Arc<dyn Archive>,
+        Opening { settings, sizes }: Opening,
+        renew: fn(Owner, &Files) -> Result<()>,
+    ) -> Result<Self> {
         let (files, key) = (Files::new(disk), settings.archive_key.ok_or(Error::NoArchiveKey)?);
         settings.owner().claim(&files)?;
         let reserve = Reserve::give_up(&files)?;
-        settings.owner().renew(&files)?;
+        renew(settings.owner(), &files)?;
         let losses = Arc::new(Losses::open(&files)?);
         losses.learn_sizes(&sizes);
         let own_frames = own_frames(settings, Arc::default(), losses.clone());
@@ -191,6 +201,7 @@ impl ShardStore {
     /// the archive is no error, but an alarm in [`Self::health`].
     pub fn maintain(&self) -> Result<bool> {
         let mut uploaded = self.uploaded.lock();
+        uploaded.age();
         let Packs { access, catalogue, .. } = &self.remote.packs;
         self.files.probe();
         self.reserve.grow(self.local.bytes());
@@ -274,18 +285,18 @@ impl ShardStore {
     }
 
     /// Moves the oldest segment to the archive if the disk is crowded, and says whether it did.
-    fn move_oldest(&self, uploaded: &mut Option<u32>) -> Result<bool> {
+    fn move_oldest(&self, uploaded: &mut Secured<u32>) -> Result<bool> {
         if !self.local.is_crowded() {
             return Ok(false);
         }
         let segment = self.reserve.lend_to(|| self.local.oldest_closed())?;
-        if *uploaded != Some(segment) {
+        if uploaded.get() != Some(&segment) {
             let entries = self.local.entries_of(segment)?;
             let cuts = self.reserve.lend_to(|| self.local.epoch_starts())?;
             // A copy that fails has raised its alarm, and is tried again.
             let keep_copying = || drop(self.copy_ahead(STEPS_BETWEEN_COPIES));
             self.remote.put(entries, &cuts, |packs, it| packs.secure_in_turns(it, keep_copying))?;
-            *uploaded = Some(segment);
+            uploaded.note(segment);
         }
         self.reserve.lend_to(|| {
             self.remote.packs.catalogue.save()?;

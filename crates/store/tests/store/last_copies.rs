@@ -208,6 +208,73 @@ fn a_mirror_or_shard_whose_bucket_was_emptied_uploads_what_it_deletes() {
 }
 
 #[test]
+fn a_cached_pack_does_not_let_a_chunk_go() {
+    let history = History::of(150, 300);
+    let grown = Role::Validator(Retention::Thin).grown(&history);
+    let machine =
+        copy(&grown, Settings { block_budget: grown.settings.block_budget, ..tight(&grown) });
+    let store = machine.open();
+    while store.maintain(Maintenance::Archive).unwrap() {}
+    let slots = || (0..).zip(&history.slots);
+    slots().for_each(|(slot, _)| assert!(store.log().read(Slot(slot)).unwrap().is_some()));
+    let packs = machine.files_in("archive/log/");
+    assert!(!packs.is_empty() && machine.bytes_in("chunks/0") > 64_000);
+    packs.iter().for_each(|it| machine.disk.remove(it).unwrap());
+    while store.maintain(Maintenance::Chunks).unwrap() {}
+    assert!(machine.bytes_in("chunks/0") <= 64_000);
+    drop(store);
+    assert_eq!(Role::Validator(Retention::Thin).lost(&machine, &history), [0; 0]);
+}
+
+#[test]
+fn what_a_disk_has_long_refused_to_delete_is_read_back_again() {
+    let history = History::of(450, 300);
+    let whole = Role::Validator(Retention::Whole);
+    for (role, folder) in [
+        (Role::Shard, "slots/"),
+        (Role::Voter, "chunks/"),
+        (Role::Voter, "blocks/"),
+        (whole, "log/"),
+    ] {
+        let grown = role.grown(&history);
+        let machine = copy(&grown, tight(&grown));
+        let bucket = grown.snapshot();
+        bucket.archive.set_remote();
+        let (disk, archive) = (machine.disk.clone(), bucket.archive.clone());
+        let step: Box<dyn Fn()> = if role == Role::Shard {
+            let store = ShardStore::open(disk, archive, machine.settings).unwrap();
+            Box::new(move || drop(store.maintain()))
+        } else {
+            let (store, _) = Store::open(disk, archive, machine.settings).unwrap();
+            Box::new(move || Maintenance::ALL.iter().for_each(|it| drop(store.maintain(*it))))
+        };
+        let section = match folder {
+            "chunks/" => "archive/spilled/",
+            "blocks/" => "archive/blocks/",
+            _ => "archive/log/",
+        };
+        match folder {
+            // Only a want of room has a log remember its reading.
+            "log/" => {
+                machine.disk.free_reserve().unwrap();
+                machine.disk.set_full(true);
+            }
+            _ => machine.disk.fail_writes(Some(folder)),
+        }
+        (0..5).for_each(|_| step());
+        let first = bucket.files_in(section).first().expect(folder).clone();
+        bucket.disk.remove(&first).unwrap();
+        (0..35).for_each(|_| step());
+        machine.disk.fail_writes(None);
+        machine.disk.set_full(false);
+        (0..5).for_each(|_| step());
+        drop(step);
+        let machine = Machine { archive: bucket.archive.clone(), ..machine };
+        assert_eq!(role.lost(&machine, &history), [0; 0], "{role:?}, {folder}");
+    }
+}
+
+#[test]
 fn a_piece_of_an_index_leaves_the_disk_only_once_it_has_been_read_back() {
     let (history, role) = (History::of(4400, 8), Role::Validator(Retention::Thin));
     let grown =

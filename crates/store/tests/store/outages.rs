@@ -44,6 +44,32 @@ fn assert_has_all(store: &Store, history: &History) {
 }
 
 #[test]
+fn chunks_of_thinned_slots_leave_room_to_vote_while_a_bucket_is_down() {
+    let budget = Settings { chunk_budget: 640_000, segment_bytes: 10_000, ..settings() };
+    let votes_after = |batches: u64| {
+        let machine = Machine::new(Settings { log_budget: Some(64_000), ..budget });
+        machine.archive.set_remote();
+        let (store, mut history) = (machine.open(), History::new());
+        for slot in 0..batches {
+            add(&store, &mut history, 4000);
+            store.log().append(&history.entries(slot..slot + 1)).unwrap();
+            tidy(&store).unwrap();
+        }
+        machine.archive.set_down(true);
+        while store.has_room_for_chunks() {
+            add(&store, &mut history, 4000);
+            tidy(&store).unwrap();
+        }
+        machine.archive.set_down(false);
+        tidy(&store).unwrap();
+        assert_has_all(&store, &history);
+        history.slots.len() as u64 - batches
+    };
+    let (new, used) = (votes_after(0), votes_after(250));
+    assert!(used > new * 3 / 4, "{used} votes, against {new} with an empty store");
+}
+
+#[test]
 fn a_full_chunk_store_empties_whatever_the_size_of_its_chunks() {
     for size in (1000..20_000).step_by(1500) {
         let (_, store, history, bucket) = filled(size);

@@ -263,6 +263,8 @@ fn earlier_releases_refuse_a_folder_that_this_one_has_founded_or_opened() {
     // An archive's name keeps the format of release 0.4.0, in which that also wrote the folder's.
     let of_archive = shard.disk.read("archive/owner", 0, usize::MAX).unwrap();
     shard.disk.write("owner", 0, &of_archive).unwrap();
+    let (disk, archive) = (shard.disk.clone(), shard.archive.clone());
+    tidelog_store::fsck_shard(disk, archive, (shard.settings.into(), true), |_, _| ()).unwrap();
     assert_eq!(format(&shard), 4);
     open().unwrap();
     assert_eq!(format(&shard), 5);

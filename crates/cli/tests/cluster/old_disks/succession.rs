@@ -347,3 +347,30 @@ fn a_witness_that_was_copied_to_the_same_path_on_another_machine_waits_until_the
         assert_goes_on_without_a_recovery(&mut cluster, log);
     }
 }
+
+/// Without a lineage, as with one of 0.4.0, only the age of the note tells the two cases apart.
+#[test]
+fn an_untied_witness_vouches_for_a_copy_of_the_data_only_if_it_was_not_copied_too() {
+    for is_copied_too in [false, true] {
+        let (mut cluster, volume, _) = stopped();
+        cluster.start_all();
+        let log = pay_and_stop(&mut cluster, "in a second run");
+        let (first, backup) = (volume.path("first"), back_up(&cluster, 3, Restore::ByCp));
+        replace(&folder(&cluster, 3), &backup);
+        let mut files = fs::read_dir(&first).unwrap().map(|it| it.unwrap().path());
+        fs::remove_file(files.find(|it| it.to_str().unwrap().contains("lineage-")).unwrap())
+            .unwrap();
+        if is_copied_too {
+            cp("-a", &first, &volume.path("copy"));
+            replace(&first, &volume.path("copy"));
+            let refusal = cluster.refusal(&["node", "--config", &config(3), "--moved"]);
+            assert!(refusal.contains("were copied or moved there"), "{refusal}");
+            cluster.start(3);
+            until("it says why it waits", || cluster.logged(3).contains("were copied or moved"));
+            cluster.kill(3);
+            appoint(&cluster, 3, &["--gone", &volume.place("first")]);
+            cluster.say_moved(3);
+        }
+        assert_goes_on_without_a_recovery(&mut cluster, log);
+    }
+}
