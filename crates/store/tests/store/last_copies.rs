@@ -262,7 +262,9 @@ fn what_a_disk_has_long_refused_to_delete_is_read_back_again() {
             _ => machine.disk.fail_writes(Some(folder)),
         }
         (0..5).for_each(|_| step());
-        let first = bucket.files_in(section).first().expect(folder).clone();
+        // A shard has copied its slots ahead, and a voter has spilled some for good.
+        let is_pending = |it: &String| role == Role::Shard || grown.files_in(it).is_empty();
+        let first = bucket.files_in(section).into_iter().find(is_pending).expect(folder);
         bucket.disk.remove(&first).unwrap();
         (0..35).for_each(|_| step());
         machine.disk.fail_writes(None);

@@ -352,9 +352,9 @@ fn a_witness_that_was_copied_to_the_same_path_on_another_machine_waits_until_the
 #[test]
 fn an_untied_witness_vouches_for_a_copy_of_the_data_only_if_it_was_not_copied_too() {
     for is_copied_too in [false, true] {
-        let (mut cluster, volume, _) = stopped();
+        let (mut cluster, volume, mut log) = stopped();
         cluster.start_all();
-        let log = pay_and_stop(&mut cluster, "in a second run");
+        log.extend(pay_and_stop(&mut cluster, "in a second run"));
         let (first, backup) = (volume.path("first"), back_up(&cluster, 3, Restore::ByCp));
         replace(&folder(&cluster, 3), &backup);
         let mut files = fs::read_dir(&first).unwrap().map(|it| it.unwrap().path());
