@@ -11,7 +11,8 @@ the blocks had the same note.
 **Fix.** All four use `Secured`, which stands for 30 steps of maintenance, or about 3 s. Without any note a failing disk would have a segment downloaded ten
 times a second. Pausing between tries instead would have delayed a halted validator once it has room again. Steps are counted, and not
 time, so that the simulator stays deterministic. A first version counted only the tries that came as far as the deletion. The test showed that a
-writer which has failed ends the step sooner, so the note never aged.
+writer which has failed ends the step sooner, so the note never aged. It also showed that a failed eviction had already taken its chunks out of
+the index, so the next one deleted the segment as empty. They now come back.
 
 **Cost.** While a disk refuses a deletion, that segment can be downloaded about every 3 s.
 

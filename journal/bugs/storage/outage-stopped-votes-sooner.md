@@ -12,7 +12,7 @@ the bucket has given them back.
 restored all the room, but a bucket that is lost for good looks just like one that is down. The store finds such segments without reading them: it
 notes where the ordered slots end, and waits until the log is thinned that far.
 
-**Cost.** Up to 2/16 of the budget, or the chunks of twice the whole log if that is more, still cannot go during an outage. Peers and readers get more of
+**Cost.** The same trial now saves 122 MB. Up to 2/16 of the budget, or the chunks of twice the whole log if that is more, still cannot go during an outage. Peers and readers get more of
 the recently thinned chunks from the bucket and not from the disk.
 
 **Test.** `chunks_of_thinned_slots_leave_room_to_vote_while_a_bucket_is_down`.

@@ -19,7 +19,7 @@ use crate::{
     Result,
     archive::{name::Section, packs::Packs, upload::Upload},
     blocks::Blocks,
-    format::{Location, Manifest, Series},
+    format::{Location, Manifest, Series, segment_path},
     log::WholeLog,
     reserve::Reserve,
 };
@@ -188,8 +188,7 @@ impl Chunks {
         self.writer.reset(|| {
             let (manifest, is_found) = Manifest::<Progress>::read(&self.files, FOLDER)?;
             if is_found && manifest.first == segment && segment < manifest.last {
-                self.index.lock().locations.retain(|_, location| location.segment != segment);
-                manifest.delete_first_in_place(&self.files, FOLDER)?;
+                self.unindex(segment, || manifest.delete_first_in_place(&self.files, FOLDER))?;
             }
             let mut series = self.recover()?;
             series.manifest.state = self.index.lock().progress;
@@ -215,12 +214,26 @@ impl Chunks {
             series.sync_with_mark()?;
         }
         self.losses.save()?;
-        let mut index = self.index.lock();
-        index.locations.retain(|_, location| location.segment != segment);
-        series.manifest.state = index.progress_without(segment);
-        drop(index);
-        series.delete_first()?;
+        self.unindex(segment, || {
+            series.manifest.state = self.index.lock().progress_without(segment);
+            series.delete_first()
+        })?;
         self.index.lock().remove_segment(segment);
         Ok(())
+    }
+
+    /// Takes the chunks of `segment` out of the index, and has it deleted. If the disk refuses that
+    /// they come back, so that the next try reads their other copies again (rule S12).
+    fn unindex(&self, segment: u32, delete: impl FnOnce() -> Result<()>) -> Result<()> {
+        let mut index = self.index.lock();
+        let held = Vec::from_iter(index.locations.extract_if(.., |_, it| it.segment == segment));
+        index.leaving = Some(segment);
+        drop(index);
+        delete().inspect_err(|_| {
+            if self.files.size(&segment_path(FOLDER, segment)).is_ok_and(|size| size > 0) {
+                let locations = &mut self.index.lock().locations;
+                held.into_iter().for_each(|(digest, at)| _ = locations.entry(digest).or_insert(at));
+            }
+        })
     }
 }

@@ -77,6 +77,8 @@ struct Rounds {
 
 #[derive(Default)]
 struct Index {
+    /// The segment whose deletion was last tried. It is no loss if that turns out to be gone.
+    leaving: Option<u32>,
     locations: BTreeMap<Digest, Location>,
     /// What each segment costs of the budget: never less than its size.
     charges: BTreeMap<u32, u64>,

@@ -65,7 +65,12 @@ impl Chunks {
         }
         let indexed = Vec::from_iter(self.index.lock().charges.keys().copied());
         for gone in indexed.into_iter().filter(|segment| !(first..=last).contains(segment)) {
-            // An eviction that failed at its very end has emptied it already.
+            let mut index = self.index.lock();
+            if index.leaving == Some(gone) {
+                // An eviction has failed at its very end.
+                index.locations.retain(|_, location| location.segment != gone);
+            }
+            drop(index);
             self.forget_all_but(gone, BTreeSet::new());
             self.index.lock().remove_segment(gone);
         }

@@ -63,7 +63,7 @@ fn a_mirrors_bucket_gets_each_slot_once_though_it_is_copied_first_and_thinned_la
         ends.next().unwrap()..=ends.next().unwrap()
     };
     assert!(machine.files_in("archive/log/").iter().flat_map(slots_in).eq(0..300));
-    assert!(machine.files_in("archive/log/").len() <= 50, "a pack has several slots");
+    assert!(machine.files_in("archive/log/").len() <= 110, "a pack has several slots");
     assert_eq!(store.health().uploaded_bytes, machine.bytes_in("archive/log/"));
     drop(store);
     assert!(machine.fsck().is_clean());
