@@ -26,7 +26,9 @@ libfuzzer_sys::fuzz_target!(|value: &[u8]| {
     assert_eq!(copy.span().unwrap(), Slot(0)..Slot(1));
     copy.furthest().unwrap();
     copy.entry(Slot(0), Some).unwrap();
-    if let Some(proven) = copy.block_of(Slot(0)).unwrap().filter(|it| it.full.is_consistent()) {
+    if let Some(proven) =
+        copy.block_of(Slot(0), |_, _| true).unwrap().filter(|it| it.full.is_consistent())
+    {
         assert!(proven.full.prove(Slot(0), proven.acks).is_some());
     }
 });

@@ -17,7 +17,6 @@ from tidelog import (
     Cluster,
     Counted,
     Gateway,
-    RetiredKeys,
     UnknownPayer,
     Unproven,
     verify_payment,
@@ -47,12 +46,7 @@ def test_each_statement_gets_its_published_verdict(tmp_path: Path, name: str) ->
             verify_statement(*files(tmp_path, name))
         assert "malformed" not in str(refusal.value)
     else:
-        cluster, path = files(tmp_path, name)
-        if CASES[name].get("retired_signer"):
-            with pytest.raises(RetiredKeys):
-                verify_statement(cluster, path)
-            cluster = cluster.accepting_retired_keys()
-        assert verify_statement(cluster, path, payments.append).payments == len(keys)
+        assert verify_statement(*files(tmp_path, name), payments.append).payments == len(keys)
         assert [it.key for it in payments] == keys
 
 

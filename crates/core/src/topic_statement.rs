@@ -16,7 +16,7 @@ use crate::{
     Checkpoint, Claim, ClaimedSlot, Cluster, Digest, Disclosure, Effect, Envelope, Handover,
     HandoverError, KeyNumber, Listed, Meaning, MirrorList, NodeId, Position, ProofError, Sealed,
     Signers, SignersError, Slot, SlotKind, SlotProof, SlotTime, Timestamp, TopicIndex, TopicPage,
-    Verifier, verify_acks,
+    verify_acks,
 };
 
 /// What a statement is about.
@@ -40,8 +40,7 @@ pub enum StatementLine {
     Statement(Heading),
     /// What has begun an epoch, as in a cluster file's `[[handover]]` table.
     Handover(#[serde(with = "blob")] Bytes),
-    /// Whose attestations count in epoch 0 from here on, in place of the mirrors of the
-    /// verifier's cluster file. A list from before the end of the period is only a last resort.
+    /// Whose attestations count in epoch 0 from here on, in place of the mirrors of the verifier's cluster file.
     Mirrors(MirrorList),
     /// A page that rests on a checkpoint (rule E7).
     Checkpointed {
@@ -131,13 +130,6 @@ pub struct StatedPayment {
 /// A proven slot, with its time.
 type Proven = (ClaimedSlot, SlotTime);
 
-/// Some signers, of whom `agree` prove a block.
-struct Panel {
-    signers: Signers,
-    /// Whether they may have been removed before the period ended, and so count as retired.
-    is_outdated: bool,
-}
-
 /// Checks the lines of one statement in turn. Nothing is known to be complete until [`Self::finish`] succeeds.
 pub struct StatementChecker {
     cluster: Cluster,
@@ -147,8 +139,6 @@ pub struct StatementChecker {
     chosen: Option<Signers>,
     /// The mirrors of epoch 0, if the statement has proven them.
     proven_mirrors: Option<Signers>,
-    /// Those of a list from before the end of the period, who may have been removed since.
-    early_mirrors: Option<Signers>,
     heading: Heading,
     /// The slot after those that are proven.
     next: Option<Slot>,
@@ -185,7 +175,6 @@ impl StatementChecker {
             cluster,
             chosen,
             proven_mirrors: None,
-            early_mirrors: None,
             heading,
             next: None,
             has_time: false,
@@ -252,8 +241,8 @@ impl StatementChecker {
         self.is_complete.then_some(self.oldest_epoch).ok_or(StatementError::EarlyEnd)
     }
 
-    /// A signer that a page has needed, though the verifier knew it to be retired, or only an early
-    /// list has it. The statement then counts only once the present members confirm it (rule H9).
+    /// A signer that a page has needed, though the verifier knew it to be retired. The statement then counts only once
+    /// the present members confirm it (rule H9).
     pub fn retired_signer(&self) -> Option<NodeId> {
         self.retired_signer
     }
@@ -315,12 +304,10 @@ impl StatementChecker {
     }
 
     fn take_mirrors(&mut self, list: &MirrorList) -> Result<(), StatementError> {
-        match list.verify(&**self.rely_on(0)?.0.signers())? {
-            Some(time) if time >= self.heading.until => self.proven_mirrors = Some(list.signers()?),
-            // While the founders' epoch lasts, they can be asked for a later one.
-            Some(_) if self.cluster.epoch() > 0 => self.early_mirrors = Some(list.signers()?),
-            _ => return Err(StatementError::EarlyMirrors),
+        if list.verify(&**self.rely_on(0)?.0.signers())? < Some(self.heading.until) {
+            return Err(StatementError::EarlyMirrors);
         }
+        self.proven_mirrors = Some(list.signers()?);
         Ok(())
     }
 
@@ -391,71 +378,62 @@ impl StatementChecker {
         if !page.blocks.is_sorted_by(|one, next| one.ends_by(next)) {
             return Err(ProofError::BrokenChain.into());
         }
-        let (verifier, panels) = (&**charter.signers(), self.panels(&charter)?);
+        let (signers, stand_in) = match self.signers(&charter) {
+            Err(StatementError::NoSigners) => (self.stand_ins(&charter)?, true),
+            signers => (signers?, false),
+        };
+        let verifier = &**charter.signers();
         let claims = self.attested.0.verify(verifier, first, &self.heading.topic, page)?;
         self.attested.1 = charter.terms().epoch;
         let mut slots = Vec::new();
         for (mut claim, words) in claims.into_iter().zip(attestations) {
-            self.believe(&claim, words, verifier, &panels)?;
+            for signer in signers.iter() {
+                let word = words.iter().find(|(node, _)| *node == signer.id);
+                word.inspect(|(_, word)| _ = claim.hear(verifier, signer, word));
+            }
+            self.believe(&claim, &signers).map_err(|why| match why {
+                // The true mirrors of epoch 0 may have been others, or have needed fewer.
+                StatementError::Unattested(_) if stand_in => StatementError::NoSigners,
+                why => why,
+            })?;
             let time = claim.block().slot_time();
             slots.extend(claim.take_slots().into_iter().map(|slot| (slot, time)));
         }
         Ok(slots)
     }
 
-    /// Requires that enough signers of one of these `panels` have attested to `claim` in `words`.
-    fn believe(
-        &mut self,
-        claim: &Claim,
-        words: &[(NodeId, Attestation)],
-        verifier: &dyn Verifier,
-        panels: &[Panel],
-    ) -> Result<(), StatementError> {
-        let attests = |signer: &&Attester| {
-            let word = words.iter().find(|(node, _)| *node == signer.id).map(|(_, word)| word);
-            word.is_some_and(|it| {
-                it.topics == claim.root() && it.is_by(signer, verifier, claim.block())
-            })
-        };
-        let mut retired_signer = None;
-        let is_firm = panels.iter().any(|Panel { signers, is_outdated }| {
-            let (retired, present): (Vec<_>, Vec<_>) = signers
-                .iter()
-                .filter(attests)
-                .partition(|it| *is_outdated || self.is_retired(it, self.attested.1));
-            if retired.len() + present.len() >= signers.agree() {
-                retired_signer = retired_signer.or(retired.first().map(|it| it.id));
-            }
-            present.len() >= signers.agree()
-        });
-        if !is_firm {
-            let unattested = StatementError::Unattested(claim.block().first_slot);
-            self.retired_signer = Some(retired_signer.ok_or(unattested)?);
+    fn believe(&mut self, claim: &Claim, signers: &Signers) -> Result<(), StatementError> {
+        let (retired, present): (Vec<_>, Vec<_>) = signers
+            .iter()
+            .filter(|it| claim.attested.get(&it.id) == Some(&claim.root()))
+            .partition(|it| self.is_retired(it, self.attested.1));
+        if retired.len() + present.len() < signers.agree() {
+            return Err(StatementError::Unattested(claim.block().first_slot));
+        }
+        if present.len() < signers.agree() {
+            self.retired_signer = retired.first().map(|it| it.id);
         }
         let open = claim.disputes.iter().find(|it| !self.faulty.contains(&(it.account, it.key)));
         open.map_or(Ok(()), |it| Err(StatementError::Disputed(it.slot)))
     }
 
     /// Whose attestations count under `charter`, with the keys that they have there.
-    ///
-    /// The mirrors of the first charter count in epoch 0 too. The founders have signed that after
-    /// their last block, and those mirrors may attest to the same blocks in epoch 1 anyway.
-    fn panels(&self, charter: &Charter) -> Result<Vec<Panel>, StatementError> {
+    fn signers(&self, charter: &Charter) -> Result<Signers, StatementError> {
         let terms = charter.terms();
         let mirrors = if terms.epoch == 0 { &self.cluster.mirrors } else { &terms.mirrors };
-        let firm = |signers| Panel { signers, is_outdated: false };
-        if let Some(chosen) = &self.chosen {
-            let candidates = Vec::from_iter(Signers::candidates(charter, mirrors));
-            return Ok(vec![firm(chosen.among(&candidates)?)]);
-        }
-        let proven = self.proven_mirrors.clone().filter(|_| terms.epoch == 0);
-        let mut panels = Vec::from_iter(proven.or_else(|| Signers::listed(mirrors)).map(firm));
-        if let (0, Some(first)) = (terms.epoch, self.charters.get(1)) {
-            panels.extend(Signers::listed(&first.terms().mirrors).map(firm));
-            let early = self.early_mirrors.clone();
-            panels.extend(early.map(|signers| Panel { signers, is_outdated: true }));
-        }
-        Some(panels).filter(|it| !it.is_empty()).ok_or(StatementError::NoSigners)
+        let Some(chosen) = &self.chosen else {
+            let proven = self.proven_mirrors.clone().filter(|_| terms.epoch == 0);
+            return proven.or_else(|| Signers::listed(mirrors)).ok_or(StatementError::NoSigners);
+        };
+        Ok(chosen.among(&Vec::from_iter(Signers::candidates(charter, mirrors)))?)
+    }
+
+    /// The first charter's mirrors, which stand in for those of epoch 0 if nothing names these.
+    ///
+    /// They gain nothing by it, since they may attest to the same blocks in epoch 1.
+    fn stand_ins(&self, charter: &Charter) -> Result<Signers, StatementError> {
+        let first = self.charters.get(1).filter(|_| charter.terms().epoch == 0);
+        first.and_then(|it| Signers::listed(&it.terms().mirrors)).ok_or(StatementError::NoSigners)
     }
 
     fn convict(&mut self, slot: Slot, proof: SlotProof) -> Result<(), StatementError> {

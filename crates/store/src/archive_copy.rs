@@ -4,7 +4,7 @@
 //! can check, and need not fit a copy that was made while the mirror ran. Nothing that it returns is
 //! verified.
 
-use std::{cmp::Reverse, fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
+use std::{fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -169,9 +169,16 @@ impl ArchiveCopy {
 
     /// The block that holds `slot`, with the attestations that all places have for it. A mirror
     /// has stored only as many as were enough at the time.
-    pub fn block_of(&self, slot: Slot) -> Result<Option<ProvenBlock>> {
+    ///
+    /// Of several epochs it takes the newest, whose keys are the last to be retired. A proof whose
+    /// epoch and number of attestations pass `suffices` goes before all others.
+    pub fn block_of(
+        &self,
+        slot: Slot,
+        suffices: impl Fn(u64, usize) -> bool,
+    ) -> Result<Option<ProvenBlock>> {
         let (mut found, mut failure) = (Vec::<ProvenBlock>::new(), None);
-        let epoch = |it: &ProvenBlock| it.acks.first().map(|ack| ack.epoch);
+        let epoch = |it: &ProvenBlock| it.acks.first().map_or(0, |ack| ack.epoch);
         let places = |section| (0..self.places.len()).map(move |place| (section, place));
         for (section, place) in Section::OF_PROOFS.into_iter().flat_map(places) {
             let proven = self.block_at(place, section, slot).map_err(|it| failure = Some(it));
@@ -184,7 +191,10 @@ impl ArchiveCopy {
                 None => found.push(proven),
             }
         }
-        let best = found.into_iter().min_by_key(|it| Reverse(it.attestations.len()));
+        let best = found.into_iter().rev().max_by_key(|it| {
+            let count = it.attestations.len();
+            (suffices(epoch(it), count), epoch(it), count)
+        });
         best.map_or_else(|| failure.map_or(Ok(None), Err), |it| Ok(Some(it)))
     }
 

@@ -272,13 +272,10 @@ class Cluster:
                 "`Cluster.accepting_retired_keys`"
             )
 
-    def unretired(self, epoch: int, keys: list[bytes]) -> set[bytes]:
-        """Those of these `keys`, which attest in `epoch`, that are not known to be retired."""
-        return {*keys} & {*self.node_keys.values()} if epoch < self.epoch else {*keys}
-
-    def refuse_retired_signers(self) -> None:
-        """Raises `RetiredKeys` for a proof that needs them, unless those are accepted."""
-        if not self.accepts_retired_keys:
+    def refuse_retired_signers(self, epoch: int, keys: list[bytes], agree: int) -> None:
+        """Raises `RetiredKeys` unless `agree` of these `keys`, which attest in `epoch`, are left."""
+        left = {*keys} & {*self.node_keys.values()}
+        if epoch < self.epoch and len(left) < agree and not self.accepts_retired_keys:
             raise RetiredKeys(
                 "it rests on a signer that has since left or got another key: use "
                 "`Client.verify_statement`, or, if you have had it since before then, "

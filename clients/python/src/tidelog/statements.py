@@ -3,7 +3,7 @@
 import json
 import re
 from codecs import BOM_UTF16_BE, BOM_UTF16_LE
-from collections.abc import Callable, Iterable, Iterator, Set
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from datetime import datetime
 from io import TextIOWrapper
@@ -38,8 +38,7 @@ MAX_LINE_BYTES = 64 << 20
 # By these first bytes, `tidelog verify` tells a statement from a receipt.
 OPENING, OPENING_BYTES = re.compile(r'\s*\{\s*"statement"'), 64
 MIRRORS_AT_MINUTE, MIRRORS = 12, 13
-# The keys of some signers by their ids, and how many of them prove a block.
-Panel = tuple[dict[int, bytes], int]
+NO_SIGNERS = "it rests on attestations, and no mirrors are listed: name `signers`"
 
 
 @dataclass(frozen=True)
@@ -172,10 +171,8 @@ class _Checker:
         # The blocks that were proven last, and the epoch of their acks.
         self._blocks, self._epoch = list[Json](), 0
         self._faulty = set[tuple[int, int]]()
-        # The mirrors of epoch 0, if the statement proves them.
-        self._mirrors: Panel | None = None
-        # Those of a list from before the end of the period, who may have been removed since.
-        self._early_mirrors: Panel = {}, 0
+        # The keys of the mirrors of epoch 0 and how many must agree, if the statement proves them.
+        self._mirrors: tuple[dict[int, bytes], int] | None = None
         # Those of the line before that have opened nothing yet, by position.
         self._disclosures = dict[tuple[int, int], bytes]()
 
@@ -260,13 +257,10 @@ class _Checker:
             self.cluster.check_each_ack(acks, [(MIRRORS, hashed, time) for time in times])
         require(self._rely_on(acks) == 0, "the founders have not signed its mirrors")
         require(0 < agree <= len(keys), "its list of mirrors has an impossible `agree`")
-        if min(times) >= self.until:
-            self._mirrors = dict(keys), agree
-        else:
-            # While the founders' epoch lasts, they can be asked for a later one.
-            has_ended = self.cluster.epoch > 0
-            require(has_ended, "its list of mirrors is from before the end of its period")
-            self._early_mirrors = dict(keys), agree
+        require(
+            min(times) >= self.until, "its list of mirrors is from before the end of its period"
+        )
+        self._mirrors = dict(keys), agree
 
     def _rely_on(self, acks: list[Json]) -> int:
         """Notes the epoch of `acks`, which are verified."""
@@ -284,48 +278,31 @@ class _Checker:
             self._blocks, self._epoch = blocks, self._rely_on(page["acks"])
         else:
             require(page["acks"] == [], "it has acks on no block")
-        panels, found = self._panels(), list[Held]()
+        epoch, found = self.cluster.in_epoch(self._epoch), list[Held]()
+        ids = epoch.mirrors if self._signers is None else self._signers
+        agree = epoch.agree if self._signers is None else self._agree or len(ids)
+        keys = {node: key for node, key in epoch.node_keys.items() if node in ids}
+        if self._mirrors and self._epoch == 0 and self._signers is None:
+            keys, agree = self._mirrors
+        # The first charter's mirrors stand in for those of epoch 0 if nothing names these. They gain
+        # nothing by it, since they may attest to the same blocks in epoch 1.
+        stand_in = not agree and self._signers is None and self._epoch == 0 < self.cluster.epoch
+        if stand_in:
+            charter = self.cluster.in_epoch(1)
+            keys = {node: key for node, key in charter.node_keys.items() if node in charter.mirrors}
+            agree = charter.agree
+        require(agree > 0, NO_SIGNERS)
         for part, words in zip(as_list(page["parts"]), as_list(attestations), strict=True):
             slot = first + len(found)
             block = next((it for it in self._blocks if slot < _reach(it)[1]), {})
             require(bool(block), f"it has no block for slot {slot}")
             slots, root = block_part(block, slot, self.topic, part, self._faulty)
-            self._believe(panels, block, root, words)
+            agreeing = attesters(epoch, keys, block, root, words)
+            too_few = NO_SIGNERS if stand_in else f"too few of the signers attest to slot {slot}"
+            require(len(agreeing) >= agree, too_few)
+            self._known.refuse_retired_signers(self._epoch, agreeing, agree)
             found += slots
         return found
-
-    def _panels(self) -> list[Panel]:
-        """Whose attestations count for the present blocks.
-
-        The mirrors of the first charter count in epoch 0 too. The founders have signed that after
-        their last block, and those mirrors may attest to the same blocks in epoch 1 anyway.
-        """
-        epoch = self.cluster.in_epoch(self._epoch)
-        if self._signers is not None:
-            panels = [_panel(epoch, self._signers, self._agree or len(self._signers))]
-        elif self._epoch == 0 and self._mirrors:
-            panels = [self._mirrors]
-        else:
-            panels = [_panel(epoch, epoch.mirrors, epoch.agree)]
-        if self._signers is None and self._epoch == 0 < self.cluster.epoch:
-            first = self.cluster.in_epoch(1)
-            panels += [_panel(first, first.mirrors, first.agree), self._early_mirrors]
-        panels = [it for it in panels if it[1] > 0]
-        require(bool(panels), "it rests on attestations, and no mirrors are listed: name `signers`")
-        return panels
-
-    def _believe(self, panels: list[Panel], block: Json, root: bytes, words: list[Json]) -> None:
-        """Requires that enough signers of one of these `panels` attest to `root` in `words`."""
-        epoch, is_attested = self.cluster.in_epoch(self._epoch), False
-        for panel in panels:
-            keys, agree = panel
-            agreeing = attesters(epoch, keys, block, root, words)
-            is_attested |= len(agreeing) >= agree
-            present = self._known.unretired(self._epoch, agreeing)
-            if len(present) >= agree and panel is not self._early_mirrors:
-                return
-        require(is_attested, f"too few of the signers attest to slot {block['first_slot']}")
-        self._known.refuse_retired_signers()
 
     def _convict(self, slot: int, proof: Json) -> None:
         held = Slots(self.cluster).held(slot, proof)
@@ -336,10 +313,6 @@ class _Checker:
         is_faulty = held.kind >= COUNTED and index_root(held) != as_digest(payer["topics"])
         require(is_faulty, f"slot {slot} does not prove a payer's key faulty")
         self._faulty.add((payer["account"], payer["term"]["key"]))
-
-
-def _panel(epoch: Cluster, ids: Set[int], agree: int) -> Panel:
-    return {node: key for node, key in epoch.node_keys.items() if node in ids}, agree
 
 
 def _period(heading: Json) -> list[int]:

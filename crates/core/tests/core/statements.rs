@@ -91,30 +91,6 @@ impl Vectors {
         lines: &[&StatementLine],
         verdict: Verdict,
     ) {
-        assert!(verdict.is_err() || !needs_retired_signer(cluster, lines), "{name}");
-        self.publish(cluster, name, lines, verdict);
-    }
-
-    /// A case that holds only for a verifier that accepts retired keys.
-    fn with_retired_signer(
-        &mut self,
-        cluster: &Cluster,
-        name: &str,
-        lines: &[&StatementLine],
-        verdict: Verdict,
-    ) {
-        assert!(needs_retired_signer(cluster, lines), "{name}");
-        self.publish(cluster, name, lines, verdict);
-        self.cases.last_mut().unwrap()["retired_signer"] = true.into();
-    }
-
-    fn publish(
-        &mut self,
-        cluster: &Cluster,
-        name: &str,
-        lines: &[&StatementLine],
-        verdict: Verdict,
-    ) {
         let found = keys_in(cluster, &Vec::from_iter(lines.iter().copied().cloned()));
         assert_eq!(found.clone().map(|it| it.join(" ")), verdict.map(|it| it.join(" ")), "{name}");
         let lines =
@@ -123,13 +99,6 @@ impl Vectors {
         self.cases
             .push(json!({"name": name, "cluster_file": file, "lines": lines, "keys": found.ok()}));
     }
-}
-
-fn needs_retired_signer(cluster: &Cluster, lines: &[&StatementLine]) -> bool {
-    let StatementLine::Statement(heading) = lines[0].clone() else { unreachable!() };
-    let mut checker = tidelog_core::StatementChecker::new(cluster.clone(), None, heading).unwrap();
-    lines[1..].iter().for_each(|line| drop(checker.take((*line).clone()).unwrap()));
-    checker.retired_signer().is_some()
 }
 
 pub fn edited(line: &StatementLine, edit: impl FnOnce(&mut TopicPage)) -> StatementLine {
@@ -292,7 +261,7 @@ fn mirrors_across_the_first_handover(vectors: &mut Vectors) {
     let (same, fewer, stricter) =
         (chartering(&[4, 5, 6], 2), chartering(&[5, 6], 2), chartering(&[4, 5, 6], 3));
     let by = |signers: &[u8]| log.report().attested(5..15, signers);
-    let (both, too_few) = (by(&[4, 5]), || Err(Unattested(Slot(5))));
+    let (both, too_few) = (by(&[4, 5]), || Err(NoSigners));
     let mut case = |name, lines: &[&_], verdict| {
         vectors.case(&bare, name, &[&[&head], lines].concat(), verdict)
     };
@@ -302,15 +271,31 @@ fn mirrors_across_the_first_handover(vectors: &mut Vectors) {
     case("fewer mirrors than the first charter needs", &[&stricter, &both], too_few());
     case("a first charter without `agree`", &[&chartering(&[4, 5], 0), &both], Err(NoSigners));
 
-    let (mut list, time) = (listing.mirrors.list(), Timestamp::from(at(1)));
-    log.acks(list.statement_at(time)).into_iter().for_each(|ack| list.add(time, ack));
-    let early = StatementLine::Mirrors(list);
-    case("an early list that is not needed", &[&fewer, &early, &by(&[4, 5, 6])], BOTH);
-    case("one mirror of an early list", &[&fewer, &early, &by(&[4])], too_few());
+    let lax = chartering(&[4, 5, 6], 1);
+    let signed = |minute, agree| {
+        let (mut list, time) = (listing.mirrors.list(), Timestamp::from(at(minute)));
+        list.agree = agree;
+        log.acks(list.statement_at(time)).into_iter().for_each(|ack| list.add(time, ack));
+        StatementLine::Mirrors(list)
+    };
+    let (one, unattested) = (by(&[4]), || Err(Unattested(Slot(5))));
+    case(
+        "a list that needs more than the first charter",
+        &[&lax, &signed(4, 2), &one],
+        unattested(),
+    );
     vectors.case(&listing, "mirrors that only the file has", &[&head, &fewer, &both], BOTH);
-    let lines = [&head, &fewer, &early, &both];
-    vectors.case(&listing, "an early list beside the file's mirrors", &lines, BOTH);
-    vectors.with_retired_signer(&bare, "mirrors that only an early list has", &lines, BOTH);
+    let name = "a file that needs more than the first charter";
+    vectors.case(&listing, name, &[&head, &lax, &one], unattested());
+    for (cluster, file) in [(&bare, "a file without mirrors"), (&listing, "the file's mirrors")] {
+        let mut early = |name, lines: [&_; 3]| {
+            let (name, lines) = (format!("{name}, and {file}"), [&[&head][..], &lines].concat());
+            vectors.case(cluster, &name, &lines, Err(EarlyMirrors))
+        };
+        early("an early list with a lower `agree`", [&same, &signed(0, 1), &one]);
+        early("such a list from within the period", [&same, &signed(3, 1), &one]);
+        early("an early list with a mirror that has left", [&fewer, &signed(0, 2), &both]);
+    }
 }
 
 /// Has the holders of `secrets` end the newest epoch of `cluster` with the block `last`.

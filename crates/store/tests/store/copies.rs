@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use tidelog_core::{Attestation, Digest, NodeId, Peer, Signature, Slot};
+use tidelog_core::{Ack, Attestation, Digest, NodeId, Peer, Signature, Slot, ValidatorId};
 use tidelog_store::{
     ArchiveCopy, Disk, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings, ShardStore,
     Store,
@@ -137,7 +137,8 @@ fn slots_count_as_unproven_until_the_bucket_has_proofs_with_enough_attestations(
     assert!(!proofs.has_unattested(Slot(18)..Slot(30)).unwrap());
     let copy = copy_of(&machine);
     assert_eq!(copy.span().unwrap(), Slot(0)..Slot(60));
-    let found = [9, 10, 21, 59].map(|slot| copy.block_of(Slot(slot)).unwrap().map(|it| it.full));
+    let found = [9, 10, 21, 59]
+        .map(|slot| copy.block_of(Slot(slot), |_, _| true).unwrap().map(|it| it.full));
     assert_eq!(
         found,
         [Some(5), None, Some(11), Some(30)].map(|it| it.map(|it| history.blocks[it].clone()))
@@ -156,7 +157,29 @@ fn a_block_has_the_attestations_of_all_archives_in_any_order() {
     });
     for order in [[0, 1, 2], [2, 1, 0]] {
         let places = order.map(|it| Place::Bucket(machines[it].archive.clone()));
-        let proven = ArchiveCopy::new(places.into()).block_of(Slot(0)).unwrap().unwrap();
+        let proven =
+            ArchiveCopy::new(places.into()).block_of(Slot(0), |_, _| true).unwrap().unwrap();
         assert_eq!(Vec::from_iter(proven.attestations.iter().map(|it| it.0.0)), [4, 5, 6]);
+    }
+}
+
+#[test]
+fn a_block_has_the_newest_proof_that_suffices_in_any_order_of_the_archives() {
+    let (history, signature) = (History::of(1, 300), Signature([0; 64]));
+    let word = Attestation { end: Slot(2), topics: Digest::ZERO, signature };
+    let machines = [(0, 3), (1, 2), (2, 1)].map(|(epoch, count)| {
+        let (machine, mut blocks) = (mirror(None), proven(&history, 1..2));
+        blocks[0].acks = vec![Ack { signer: ValidatorId(0), epoch, signature }];
+        blocks[0].attestations = (0..count).map(|id| (NodeId(id), word)).collect();
+        machine.open().proofs().unwrap().put(blocks, count > 1).unwrap();
+        machine
+    });
+    for order in [[0, 1, 2], [2, 1, 0], [1, 0, 2]] {
+        let copy =
+            ArchiveCopy::new(order.map(|it| Place::Bucket(machines[it].archive.clone())).into());
+        let epochs = [0, 2, 3, 4].map(|needed| {
+            copy.block_of(Slot(0), |_, count| count >= needed).unwrap().unwrap().acks[0].epoch
+        });
+        assert_eq!(epochs, [2, 1, 0, 2]);
     }
 }

@@ -355,7 +355,10 @@ fn any_harm_to_a_mirrors_pack_fails_fsck_until_the_running_mirror_has_put_it_aga
             drop(store);
             assert_bucket_has_all(&machine, &history);
             let copy = offline(&machine);
-            assert!((0..80).all(|slot| copy.block_of(Slot(slot)).unwrap().is_some()), "{path}");
+            assert!(
+                (0..80).all(|slot| copy.block_of(Slot(slot), |_, _| true).unwrap().is_some()),
+                "{path}"
+            );
             assert!(machine.fsck().is_clean(), "{path}: {:?}", machine.fsck());
         }
     }

@@ -7,8 +7,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Batch, Body, Cluster, FullBlock, Header, Pages, Position, Proof, Receipt, Slot, TimeProof,
-    Timestamp, Verifier, WholeBatch,
+    Batch, Body, Cluster, FullBlock, Header, Pages, Position, Proof, Receipt, Signers, Slot,
+    TimeProof, Timestamp, Verifier, WholeBatch,
 };
 use tidelog_store::{ArchiveCopy, LogEntry, ProvenBlock};
 
@@ -44,6 +44,8 @@ pub(super) struct History {
     /// From the first slot that has both a batch and a proof to behind the last.
     pub(super) slots: Range<Slot>,
     last_time: Option<Timestamp>,
+    /// For each epoch, how many attestations a statement needs.
+    agree: Vec<usize>,
     /// The slot after the last that any batch, proof or handover there shows the log to have.
     pub(super) furthest: Slot,
 }
@@ -64,8 +66,13 @@ impl History {
                 .map_err(|why| Unusable::FalseHandover(cluster.epoch(), why))?;
         }
         let slots = Some(copy.span()?).filter(|it| !it.is_empty()).ok_or(Unusable::NoProofs)?;
-        let last_time = copy.block_of(slots.end.minus(1))?.and_then(|it| it.full.block.time());
-        Ok(Self { furthest: copy.furthest()?, cluster, copy, slots, last_time })
+        let last = copy.block_of(slots.end.minus(1), |_, _| true)?;
+        let last_time = last.and_then(|it| it.full.block.time());
+        let charters = cluster.charters();
+        let chartered = charters[1..].iter().map(|it| &it.terms().mirrors);
+        let mirrors = [&cluster.mirrors].into_iter().chain(chartered);
+        let agree = mirrors.map(|it| Signers::listed(it).map_or(0, |it| it.agree())).collect();
+        Ok(Self { furthest: copy.furthest()?, cluster, copy, slots, last_time, agree })
     }
 
     /// Looks at the same archives again.
@@ -74,12 +81,32 @@ impl History {
         Self::of(self.cluster.clone(), self.copy.clone())
     }
 
-    /// The block that holds `slot`.
+    /// The block that holds `slot`, with the newest acks that a reader can verify.
     pub(super) fn block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
+        self.proof_of(slot, |epoch, _| epoch <= self.cluster.epoch())
+    }
+
+    /// The same, among the proofs that have enough attestations for a statement.
+    pub(super) fn attested_block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
+        self.proof_of(slot, |epoch, count| {
+            self.agree.get(epoch as usize).is_some_and(|agree| count >= *agree)
+        })
+    }
+
+    /// The same with the founders' acks, beside which their list of mirrors is kept.
+    pub(super) fn founders_block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
+        self.proof_of(slot, |epoch, _| epoch == 0)
+    }
+
+    fn proof_of(
+        &self,
+        slot: Slot,
+        suffices: impl Fn(u64, usize) -> bool,
+    ) -> Result<ProvenBlock, Rejection> {
         if !(self.slots.start..self.furthest).contains(&slot) {
             return Err(Rejection::NotFound(format!("this archive has only {self}")));
         }
-        let proven = self.copy.block_of(slot).map_err(unreadable)?;
+        let proven = self.copy.block_of(slot, suffices).map_err(unreadable)?;
         proven.filter(|it| it.full.is_consistent()).ok_or_else(|| {
             Rejection::NotFound(format!(
                 "this archive lacks the proof of slot {slot}: finish copying it, or add another \

@@ -26,7 +26,7 @@ const CHAIN_SLOTS: u64 = 8192;
 /// A page of a statement ends with the block that takes its batches past this size, so that its
 /// reader sees that it gets on.
 const SEARCHED_BYTES: usize = 64 << 20;
-/// How many blocks around a statement's last are searched for the list of mirrors. Each put has one.
+/// How many blocks after a statement's last are searched for the list of mirrors. Each put has one.
 const SEARCHED_BLOCKS: usize = 16_384;
 
 pub(super) struct Pages {
@@ -105,12 +105,12 @@ impl Pages {
         if !self.chain.is_empty() {
             return Ok(());
         }
-        let mut last = self.history.block_of(self.next)?;
+        let mut last = self.block_of(self.next)?;
         let end = self.end.min(self.next.plus(CHAIN_SLOTS));
         // An empty block has no proof here, and so ends a chain.
         while last.full.block.end_slot() < end
             && self.chain.len() + 1 < CHAIN_BLOCKS
-            && let Ok(next) = self.history.block_of(last.full.block.end_slot())
+            && let Ok(next) = self.block_of(last.full.block.end_slot())
             && next.full.block.parent == last.full.block.hash()
             && epoch_of(&next) == epoch_of(&last)
         {
@@ -232,24 +232,23 @@ impl Pages {
     }
 
     /// The first list of the mirrors of epoch 0 that is from the time of the last slot or later.
-    /// The founders sign none after their epoch. Their first charter then stands for it, and where
-    /// that has changed the mirrors, an earlier list must do (rule X20).
+    /// The founders sign none after their epoch, and an earlier one proves nothing (rule X20).
     fn mirror_list(&self) -> Option<MirrorList> {
-        let (history, last) = (&self.history, self.end.minus(1));
+        let history = &self.history;
         let handover = history.cluster.handovers().first().map(|it| it.proof.block.end_slot());
         let of_epoch_0 = |slot: Slot| {
-            handover.is_none_or(|end| slot < end).then(|| history.block_of(slot).ok())?
+            handover.is_none_or(|end| slot < end).then(|| history.founders_block_of(slot).ok())?
         };
-        let later = successors(of_epoch_0(last), |it| of_epoch_0(it.full.block.end_slot()));
-        let timely = later.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors);
-        let (None, Some(end)) = (&timely, handover) else { return timely };
-        let before = |slot: Slot| of_epoch_0(Slot(slot.0.checked_sub(1)?));
-        let earlier = successors(before(end.min(self.end)), |it| before(it.full.block.first_slot));
-        let chartered = history.cluster.charters()[1].terms().mirrors.list();
-        let is_chartered = |list: &MirrorList| {
-            chartered.agree <= list.agree && list.keys.iter().all(|it| chartered.keys.contains(it))
-        };
-        earlier.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors).filter(|it| !is_chartered(it))
+        let last = of_epoch_0(self.end.minus(1));
+        let later = successors(last, |it| of_epoch_0(it.full.block.end_slot()));
+        later.take(SEARCHED_BLOCKS).find_map(|it| it.mirrors)
+    }
+
+    fn block_of(&self, slot: Slot) -> Result<ProvenBlock, Rejection> {
+        match self.topic {
+            Some(_) => self.history.attested_block_of(slot),
+            None => self.history.block_of(slot),
+        }
     }
 }
 
