@@ -138,6 +138,13 @@ impl Client {
         self.validators.reviews.record.borrow().refutations.last().map(|it| it.slot)
     }
 
+    /// If so many signers are proven faulty that no read by topic will be attested again: the last
+    /// slot about which one of them was found to lie.
+    pub fn signers_lost_at(&self) -> Option<Slot> {
+        let findings = self.validators.epochs.members().findings.clone().ok()??;
+        findings.borrow().signers_lost_at()
+    }
+
     /// A watch over a read of entries that continues the log in which `last` was read. One that `follows` outlasts failures.
     pub fn fork_watch(&self, last: Option<Landmark>, follows: bool) -> ForkWatch {
         ForkWatch::new(self.validators.beside_pages(), last, follows)

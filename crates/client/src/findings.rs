@@ -115,6 +115,14 @@ impl Findings {
         !is_disputed && self.fallbacks.obstacle().is_none()
     }
 
+    /// See [`Client::signers_lost_at`](crate::Client::signers_lost_at).
+    pub fn signers_lost_at(&self) -> Option<Slot> {
+        let is_signer =
+            |culprit| self.payee.signers().iter().any(|it| Culprit::Node(it.id) == culprit);
+        let lies = self.payee.culprits().iter().filter(|(culprit, _)| is_signer(*culprit));
+        lies.map(|(_, slot)| *slot).max().filter(|_| self.payee.has_too_few_signers())
+    }
+
     fn contestants(&self) -> BTreeSet<String> {
         self.payee.contestants().map(|it| self.name(it)).collect()
     }

@@ -46,6 +46,7 @@ use feed::Feed;
 use names::Names;
 use position::{Refuted, Unsealed};
 use table::{Source, Table, Written};
+use tail::Verdict;
 use watch::{Patience, Watch};
 
 /// A write gathers for this long, so that a busy log costs ten commits a second and not hundreds.
@@ -119,7 +120,7 @@ async fn connect_and_export(args: Args) -> Result<()> {
     let client = &mirrors.client(&access, &cluster, options, &[Right::Read], follow).await?;
     let table = Table { names: &names, source: &source, reader: client };
     let mut export =
-        Export { client, table, unsigned, follow, rows: 0, has_opened: false, refuted: None };
+        Export { client, table, unsigned, follow, rows: 0, has_opened: false, verdict: None };
 
     let (mut has_connected, mut reported) = (false, String::new());
     let (patience, mut given_up) = (&Patience::new(), Vec::new());
@@ -141,9 +142,9 @@ async fn connect_and_export(args: Args) -> Result<()> {
                     Ok(next) => break next,
                     Err(error) => {
                         // A write may have been cut short, so the tables are told in a new session.
-                        if let Some(slot) = export.untold_refutation(&error) {
+                        if let Some(verdict) = export.untold_verdict(&error) {
                             STDERR.line(format_args!("{error}"));
-                            export.refuted = Some(slot);
+                            export.verdict = Some(verdict);
                             continue;
                         }
                         given_up.extend((!follow).then_some(session.name));
@@ -188,19 +189,21 @@ struct Export<'a> {
     rows: u64,
     /// Whether the tables have once been fit for a write.
     has_opened: bool,
-    /// The slot from which on its own read was refuted. All that is left is to tell the tables.
-    refuted: Option<Slot>,
+    /// Once it has one, all that is left is to tell the tables.
+    verdict: Option<Verdict>,
 }
 
 impl Export<'_> {
-    /// The slot from which on its own read is refuted, if that is news. An exporter that waits
-    /// behind refuted rows can learn that too, and must not hold it against the rows that follow.
-    fn untold_refutation(&self, error: &anyhow::Error) -> Option<Slot> {
-        match error.downcast_ref() {
+    /// Its verdict on its signers, if that is news. An exporter that waits behind refuted rows
+    /// can come to one too, and must not hold it against the rows that follow.
+    fn untold_verdict(&self, error: &anyhow::Error) -> Option<Verdict> {
+        let misled = match error.downcast_ref() {
+            _ if self.verdict.is_some() => return None,
             Some(&Error::Misled(slot)) => Some(slot),
-            _ if error.is::<Refuted>() && self.refuted.is_none() => self.client.last_refuted(),
+            _ if error.is::<Refuted>() => self.client.last_refuted(),
             _ => None,
-        }
+        };
+        misled.map(Verdict::Misled).or(self.client.signers_lost_at().map(Verdict::SignersLost))
     }
 
     /// Whether `error` is what a restore looks like: the tables come back first, then their rows, triggers and rights.
@@ -211,7 +214,7 @@ impl Export<'_> {
         // A table can go between any two statements, also after it was seen to exist.
         let is_gone = state == Some(&SqlState::UNDEFINED_TABLE);
         // An exporter that has itself convicted signers may have too few left, so that one ends.
-        let is_refuted = error.is::<Refuted>() && self.refuted.is_none();
+        let is_refuted = error.is::<Refuted>() && self.verdict.is_none();
         error.is::<Unsealed>() || is_refuted || is_gone || self.has_opened && is_of_schema
     }
 
@@ -221,12 +224,11 @@ impl Export<'_> {
         connection: &mut tokio_postgres::Client,
         watch: Watch<'_>,
     ) -> Result<Slot> {
-        if let Some(slot) = self.refuted {
-            watch.over(self.table.refute(connection, slot)).await?;
+        if let Some(verdict @ (Verdict::Misled(slot) | Verdict::SignersLost(slot))) = self.verdict {
+            watch.over(self.table.tell(connection, verdict)).await?;
             bail!(
-                "signers have lied together with a payer about slot {slot}, which the table has not \
-                 reached\nremedy: export with other --signers, and tell the members which mirrors \
-                 have lied"
+                "signers have lied about slot {slot}, but no row of the table rests on that\n\
+                 remedy: export with other --signers, and tell the members which mirrors have lied"
             );
         }
         let (first, position) = watch.over(self.table.open(connection)).await?;

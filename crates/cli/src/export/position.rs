@@ -105,20 +105,25 @@ impl Position {
         );
         let slot = |column: &str| anyhow::Ok(Slot(row.try_get::<_, i64>(column)?.try_into()?));
         let evidence: Option<&str> = read_if(version >= 4, row, "landmark")?;
-        let parties = |column| {
-            let names: Option<Vec<String>> = read_if(version >= 7, row, column)?;
-            anyhow::Ok(names.into_iter().flatten().collect())
-        };
+        let mut evidence: Evidence =
+            evidence.map(serde_json::from_str).transpose()?.unwrap_or_default();
+        let parties = |column| read_if::<Vec<String>>(version >= 7, row, column);
+        let (next, held) = (slot("next_slot")?, parties("parties")?);
+        // The tail's digest is of the rows up to the next slot, as those parties' keys open them.
+        // The owner can change both, and so can an earlier release, which knows of no tail.
+        evidence.unsettled = evidence.unsettled.filter(|it| it.until == next && held.is_some());
+        let [held, left_out] =
+            [held, parties("parties_left_out")?].map(|it| it.into_iter().flatten().collect());
         Ok(Self {
             cluster: row.try_get("cluster")?,
             topic: row.try_get("topic")?,
             first: slot("first_slot")?,
-            next: slot("next_slot")?,
+            next,
             version,
-            evidence: evidence.map(serde_json::from_str).transpose()?.unwrap_or_default(),
+            evidence,
             seal: read_if(version >= 5, row, "seal")?,
             triggers: read_if(version >= 5, row, "triggers")?,
-            parties: Parties { held: parties("parties")?, left_out: parties("parties_left_out")? },
+            parties: Parties { held, left_out },
         })
     }
 

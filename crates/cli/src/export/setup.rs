@@ -231,10 +231,7 @@ impl Adopt {
         }
 
         add_columns(transaction, names, found.version).await?;
-        // The tail's digest is of the rows up to the next slot, as those parties' keys open them.
-        let select = format!("SELECT parties IS NOT NULL FROM {position}");
-        let has_parties: bool = transaction.query_typed_one(&select, &[]).await?.try_get(0)?;
-        let unsettled = found.evidence.unsettled.filter(|_| has_parties && next == found.next);
+        let unsettled = found.evidence.unsettled.filter(|it| it.until == next);
         Ok((next, Evidence { unsettled, refuted_from: None, ..found.evidence }))
     }
 }

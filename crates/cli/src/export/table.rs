@@ -18,7 +18,7 @@ use super::names::Names;
 use super::parties::Parties;
 use super::position::{self, Evidence, Position, Refuted, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
-use super::tail::Seen;
+use super::tail::{Seen, Verdict};
 
 /// What a table is a copy of.
 pub struct Source {
@@ -38,15 +38,14 @@ pub struct Rows {
     pub parties: Parties,
     /// What was read of these slots and of some earlier ones.
     pub seen: Seen,
-    /// The slot from which on this exporter's earlier rows have turned out false.
-    pub refuted: Option<Slot>,
+    pub verdict: Option<Verdict>,
 }
 
 impl Rows {
     /// No rows, from an exporter that reads with `client`.
     pub fn none(at: Slot, client: &tidelog_client::Client) -> Self {
         let (parties, seen, entries) = (Parties::of(client), Seen::none(at), Vec::new());
-        Self { from: at, next: at, entries, landmark: None, parties, seen, refuted: None }
+        Self { from: at, next: at, entries, landmark: None, parties, seen, verdict: None }
     }
 }
 
@@ -87,9 +86,9 @@ impl Table<'_> {
         self.append(client, &Rows::none(Slot(0), self.reader), || ()).await
     }
 
-    /// Stops the export if the table has got beyond the refuted `slot`, and then fails with [`Refuted`].
-    pub async fn refute(&self, client: &mut Client, slot: Slot) -> Result<Written> {
-        let rows = Rows { refuted: Some(slot), ..Rows::none(Slot(0), self.reader) };
+    /// Stops the export if `verdict` refutes rows of the table, and then fails with [`Refuted`].
+    pub async fn tell(&self, client: &mut Client, verdict: Verdict) -> Result<Written> {
+        let rows = Rows { verdict: Some(verdict), ..Rows::none(Slot(0), self.reader) };
         self.append(client, &rows, || ()).await
     }
 
@@ -133,9 +132,8 @@ impl Table<'_> {
         self.check_source(&position)?;
         ensure!(position.version == VERSION, position.unsealed(self.names));
         let (next, resume, evidence) = (position.next, position.resume(), position.evidence);
-        if let Some(slot) = rows.refuted.filter(|it| *it < next) {
-            // The whole tail has rested on the same liars, and nobody will hear more about it.
-            return self.stop(transaction, evidence, slot.min(resume).max(position.first)).await;
+        if let Some(slot) = rows.verdict.and_then(|it| it.refutes(resume..next)) {
+            return self.stop(transaction, evidence, slot.max(position.first)).await;
         }
         if let Some(slot) = evidence.refuted_from {
             bail!(Refuted::new(self.names, slot));

@@ -19,8 +19,31 @@ const LATE_BLOCKS: usize = 64;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Tail {
     pub from: Slot,
-    /// Of the rows from there to the position's next slot.
+    /// The position's next slot when this was stored. It says nothing of a position that has been
+    /// moved since.
+    pub until: Slot,
+    /// Of the rows of those slots.
     pub digest: Digest,
+}
+
+/// What an exporter has found out about its signers, and must tell the tables before it ends.
+#[derive(Clone, Copy)]
+pub enum Verdict {
+    /// What it has read itself is false from this slot on.
+    Misled(Slot),
+    /// It has convicted so many by this slot that it can read no further, and so compare no tail.
+    SignersLost(Slot),
+}
+
+impl Verdict {
+    /// The first slot that it refutes in a table that ends before `tail.end`.
+    pub fn refutes(self, tail: Range<Slot>) -> Option<Slot> {
+        // The whole tail has rested on the same liars, and nobody will hear more about it.
+        match self {
+            Self::Misled(slot) => (slot < tail.end).then_some(slot.min(tail.start)),
+            Self::SignersLost(slot) => (slot < tail.end && !tail.is_empty()).then_some(tail.start),
+        }
+    }
 }
 
 /// What one exporter has read of the slots that are in a tail, or may come to be.
@@ -71,8 +94,8 @@ impl Seen {
 
     /// The tail of a table that ends where these `slots` do, and was settled before them.
     pub fn tail(&self, slots: Range<Slot>) -> Option<Tail> {
-        let from = self.unsettled.max(slots.start);
-        (from < slots.end).then(|| Tail { from, digest: self.digest(from..slots.end) })
+        let (from, until) = (self.unsettled.max(slots.start), slots.end);
+        (from < until).then(|| Tail { from, until, digest: self.digest(from..until) })
     }
 }
 

@@ -258,3 +258,34 @@ fn a_trigger_may_file_rows_in_a_child_table_that_is_sealed_but_not_in_one_that_i
     assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
     assert_rows(&postgres, "child", &expected(&cluster, 0, None).rows);
 }
+
+/// Whether a run of the exporter exits 0.
+fn goes_on(cluster: &Cluster, postgres: &Postgres) -> bool {
+    let mut command = cluster.command(&["export", "--database", &postgres.address()]);
+    command.output().unwrap().status.success()
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn no_row_is_written_while_a_trigger_is_dropped() {
+    let (cluster, postgres) = partitioned();
+    postgres.query("DROP TRIGGER book ON tidelog");
+    cluster.submit(0, "first");
+    assert!(!goes_on(&cluster, &postgres), "known issue: the payment is never booked");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_table_that_a_crash_has_emptied_while_it_was_unlogged_stops_the_export() {
+    let (cluster, mut postgres) = partitioned();
+    cluster.submit(0, "first");
+    export(&cluster, &postgres, &[]);
+    postgres.query("ALTER TABLE part SET UNLOGGED");
+    postgres.kill();
+    postgres.start();
+    postgres.query("ALTER TABLE part SET LOGGED");
+    assert_eq!(postgres.query("SELECT count(*) FROM tidelog"), "0");
+    assert!(!goes_on(&cluster, &postgres), "known issue: it goes on behind the lost row");
+}

@@ -89,3 +89,97 @@ fn the_next_run_finds_a_payment_that_was_hidden_from_runs_that_have_ended() {
     plot.hold_honest_mirror(false);
     assert_stopped_until_discarded(&plot, &postgres, slot);
 }
+
+/// What an export says that takes no page before it has heard all three mirrors.
+fn hear_honest_mirror_first(plot: &Plot, postgres: &Postgres) -> String {
+    plot.hold_honest_mirror(false);
+    // If that mirror were still behind, the export would read whole batches instead.
+    let read = ["read", "--current", "--topic", "bravo", "--mirror", "mirror-6"];
+    plot.cluster.ok(&[&read[..], &["--signers", "6", "--agree", "1"]].concat());
+    refusal(&plot.cluster, postgres, &["--topic", "bravo", "--signers", "4,5,6", "--agree", "3"])
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_exporter_that_convicts_its_signers_about_a_committed_row_stops_every_later_export() {
+    let (plot, postgres, slot) = plot(&[("bravo", "1000")]);
+    export(&plot.cluster, &postgres, MISLED);
+    let said = hear_honest_mirror_first(&plot, &postgres);
+    assert!(said.contains("is proven faulty") && said.contains("is refuted"), "{said}");
+    plot.hold_honest_mirror(true);
+    assert!(refusal(&plot.cluster, &postgres, MISLED).contains("is refuted"));
+    plot.stop_lying();
+    plot.hold_honest_mirror(false);
+    assert_stopped_until_discarded(&plot, &postgres, slot);
+}
+
+/// Tables for the topic, and a log in which nobody has lied.
+fn honest_plot() -> (Plot, Postgres) {
+    let plot = Plot::new();
+    let postgres = Postgres::running(plot.cluster.spare_port());
+    create(&plot.cluster, &postgres, BRAVO);
+    (plot, postgres)
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_lie_about_a_slot_that_the_table_has_not_reached_refutes_no_row() {
+    let (plot, postgres) = honest_plot();
+    let mut payer = Writer::new(&plot.cluster, 0);
+    payer.extend(&[payment("early", "bravo", "5")]);
+    plot.hold_honest_mirror(true);
+    export(&plot.cluster, &postgres, MISLED);
+    let shown = [payment("invoice", "bravo", "1000")];
+    plot.lie(&[4, 5], payer.cheat(&[payment("invoice", "bravo", "1")], &shown), &shown);
+    let said = hear_honest_mirror_first(&plot, &postgres);
+    assert!(said.contains("no row of the table rests on that"), "{said}");
+    plot.stop_lying();
+    export(&plot.cluster, &postgres, BRAVO);
+    assert_eq!(rows(&postgres, "tidelog"), ["payer-0|early||5", "payer-0|invoice||1"]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn however_the_position_is_moved_back_into_the_tail_or_before_it_the_export_goes_on() {
+    let (plot, postgres) = honest_plot();
+    let (cluster, mut payer) = (&plot.cluster, Writer::new(&plot.cluster, 0));
+    let slots = ["one", "two"].map(|key| payer.extend(&[payment(key, "bravo", "5")]).0);
+    export(cluster, &postgres, &["--topic", "bravo", "--signers", "4,5"]);
+    plot.hold_honest_mirror(true);
+    // The first tail has no rows and begins after the new position. The later ones span it.
+    for (slot, is_by_hand) in [(slots[0], true), (slots[1], true), (slots[1], false)] {
+        payer.extend(&[payment(&format!("other-{slot}-{is_by_hand}"), "carol", "2")]);
+        export(cluster, &postgres, MISLED);
+        assert!(postgres.query("SELECT landmark FROM tidelog_position").contains("unsettled"));
+        let back = format!(
+            "DELETE FROM tidelog WHERE slot >= {slot}; UPDATE tidelog_position SET next_slot = {slot}"
+        );
+        if is_by_hand {
+            postgres.query(&back);
+            adopt_as_they_are(cluster, &postgres);
+        } else {
+            // This is how `adopt` of 0.4.0 leaves the tables: sealed, and with the same landmark.
+            postgres.query(&format!("SET tidelog.writing = on; {back}"));
+        }
+        Exporter::start(cluster, &postgres, MISLED).until_beyond(&postgres, "tidelog", slots[1]);
+        assert_eq!(rows(&postgres, "tidelog"), ["payer-0|one||5", "payer-0|two||5"]);
+    }
+    plot.hold_honest_mirror(false);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_false_row_is_found_after_the_tables_were_adopted_at_another_slot() {
+    let (plot, postgres, _) = plot(&[("bravo", "1000")]);
+    let cluster = &plot.cluster;
+    let later = Writer::new(cluster, 1).extend(&[payment("other", "carol", "2")]);
+    export(cluster, &postgres, MISLED);
+    postgres.query("UPDATE tidelog_position SET seal = NULL");
+    adopt(cluster, &postgres, later.0, &[]).unwrap();
+    plot.stop_lying();
+    plot.hold_honest_mirror(false);
+    let mut again = cluster.command(&["export", "--database", &postgres.address()]);
+    let goes_on = again.args(BRAVO).output().unwrap().status.success();
+    assert!(!goes_on, "known issue: it goes on behind a false row");
+}
