@@ -28,6 +28,8 @@ pub const LARGEST_STEP: Duration = Duration::from_secs(60);
 const STEPS_ADD_UP_FOR: Duration = Duration::from_secs(24 * 3600);
 /// The longest for which a validator can be off or suspended, and still believe its clock unaided.
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 60);
+/// After so long a doubt, a blind count gives way to the wall clock if the head still has no time.
+const FOUNDERS_WAIT: Duration = Duration::from_secs(30);
 /// The least running time from one beat to the next.
 pub const BEAT: Duration = Beat::LENGTH;
 /// For how long the time that a peer has named counts. Pings are more frequent in any cluster.
@@ -62,6 +64,8 @@ pub struct ClockMemory {
     count: Option<Anchor>,
     /// The count as it would be without the steps that it has lately believed unaided.
     base: Option<Anchor>,
+    /// The highest that the count has been since it began, or was last confirmed.
+    highest: Option<Timestamp>,
     /// The wall clock that began the count, while that rests only on a head without a time.
     unvouched: Option<Timestamp>,
     /// That of the last look.
@@ -154,8 +158,11 @@ impl Clock {
         }
 
         let count = self.count();
+        self.memory.highest = count.filter(|_| !is_confirmed).and(count.max(self.memory.highest));
         // The log's time is never ahead of a right clock, so such a count began at a wrong one.
-        let has_no_count = count.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
+        // One that has only stepped back may itself have taken the log that far.
+        let has_no_count =
+            self.memory.highest.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
         let asks_the_log = has_no_count && is_known;
         let base = self.memory.base.filter(|_| count.is_some()).map(|it| it.at(uptime));
         let is_near_base = |time| base.is_some_and(|base| agree(base, time));
@@ -165,11 +172,15 @@ impl Clock {
             agree(named, wall) && (is_near_base(wall) || !is_near_base(named))
         });
         let is_vouched = is_confirmed || (asks_the_log && fits_the_log(wall)) || is_named;
-        let is_blind = asks_the_log && head.time().is_none();
+        let is_small_step = is_near_base(wall) && count.is_some_and(|count| agree(count, wall));
+        // Blind peers end no doubt, so the log's first time may be waiting for this very vote.
+        let has_waited = self.memory.count.is_some_and(|it| uptime >= it.uptime + FOUNDERS_WAIT);
+        let begins_anew =
+            has_no_count || (self.memory.unvouched.is_some() && !is_small_step && has_waited);
+        let is_blind = begins_anew && is_known && head.time().is_none();
         if is_vouched || is_blind {
             self.memory.unvouched = (!is_vouched).then_some(wall);
         }
-        let is_small_step = is_near_base(wall) && count.is_some_and(|count| agree(count, wall));
         let believes = is_vouched || is_blind || is_small_step;
         if believes {
             self.memory.count = Some(Anchor { time: wall, uptime });

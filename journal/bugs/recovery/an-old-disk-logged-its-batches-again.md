@@ -24,7 +24,8 @@ After a recovery, a batch that really is void waits for the fence, which is a fe
 
 ## What remains
 The copy is still missed if the number of seats has changed in the lost history, since it then has another root. That is a known issue with an expected failure.
-By reading, it is also missed by a leaver that hands on before its witness has answered, or restarts between that answer and the news that it has left, and by a disk that nothing exposes until it has sealed again.
+So is a leaver that hands on before its witness has answered. One that restarts after that answer [is mended](an-exposed-leaver-forgot-that-at-a-restart.md).
+By reading, the copy is also missed by a disk that nothing exposes until it has sealed again.
 
 ## Test
 `an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_anew`.

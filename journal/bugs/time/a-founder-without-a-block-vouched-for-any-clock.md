@@ -24,8 +24,8 @@ If a checked block has an earlier time, the validator drops the count and doubts
 A second history was never traced: two operators confirmed a clock that was a year ahead, one of those validators stopped, and a third leapt alike. Those are f + 1 false confirmations, and a peer's word counts for 30 s, so by reading that is the rule at work.
 
 ## What it cost
-Until the log's first time, which a tick brings after about 11 s, founders name no time. So `status` cannot say that one's clock is off, and one whose clock leaps in those seconds waits for that block to have its doubt ended.
-If the clocks of over f founders leap by then, they need a restart or a confirmation.
+Until the log's first time, which a tick brings after about 11 s, founders name no time. So `status` cannot say that one's clock is off.
+At first it also [stopped a founding](a-founding-stopped-when-clocks-were-set.md) in which over f clocks were set in those seconds.
 
 ## Tests
 `a_founder_without_a_block_and_one_confirmation_end_no_doubt` in the simulator, and three tests of founders in `doubted_clocks.rs`. `long-outage` and N62 are as they first were.

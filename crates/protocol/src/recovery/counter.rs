@@ -90,6 +90,18 @@ impl Counter {
         self.current.first = self.current.last;
     }
 
+    /// Whether the disk lists no earlier incarnation.
+    pub fn is_written_off(&self) -> bool {
+        self.past.is_empty()
+    }
+
+    /// Sees to it that the next start finds one, even if this step makes no stamp.
+    pub fn list_an_incarnation(&self, cx: &mut Context) {
+        if self.unsaved && self.is_written_off() {
+            cx.store(&Record::Incarnation(self.current));
+        }
+    }
+
     /// Makes the next stamp higher than `counter`, so that a peer which keeps that takes it.
     pub fn raise(&mut self, cx: &Context, counter: u64) {
         let most = cx.epoch().saturating_add(1).saturating_mul(PER_EPOCH).min(u64::MAX / 2);

@@ -42,7 +42,8 @@ pub(crate) struct Recovery {
     is_copy: bool,
     /// How often a forgotten stamp has begun a recovery.
     pub disk_was_old: u64,
-    /// Whether one has since it last took part.
+    /// Whether one has since it last took part. The disk shows that to a later start, since the
+    /// step that begins such a recovery also writes off all incarnations.
     is_disk_old: bool,
 }
 
@@ -96,9 +97,11 @@ impl Recovery {
                 _ => {}
             }
         }
+        let counter = Counter::new(cx, records);
         let mut recovery = Self {
             phase: Phase::Checking(horizon.unwrap_or_default()),
-            counter: Counter::new(cx, records),
+            is_disk_old: horizon.is_none() && counter.is_written_off(),
+            counter,
             peer_stamps: PeerStamps::new(cx, records),
             restoration,
             restored_end: Cell::default(),
@@ -110,7 +113,6 @@ impl Recovery {
             sure: [cx.me()].into_iter().collect(),
             is_copy,
             disk_was_old: 0,
-            is_disk_old: false,
         };
         if horizon.is_none() || !records_intact {
             recovery.recover(cx, "its disk is empty or damaged");
@@ -273,7 +275,9 @@ impl Recovery {
         // The old epoch's answers say nothing of how far a lost disk has voted in this one.
         match self.horizon().or(self.stored_horizon()) {
             Some(horizon) if horizon >= first => {
-                self.recover(cx, "an epoch has ended before its horizon")
+                self.recover(cx, "an epoch has ended before its horizon");
+                // If a recovery has ended in this very step, the disk would look like an exposed one.
+                self.counter.list_an_incarnation(cx);
             }
             stored if matches!(self.phase, Phase::Asking(_)) => self.inquire(cx, stored),
             _ => self.ask(cx, &cx.env.everyone()),

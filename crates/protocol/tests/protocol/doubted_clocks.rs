@@ -81,6 +81,18 @@ fn peers_vouch_for_a_sum_of_steps_only_if_they_believe_such_a_sum_themselves() {
 }
 
 #[test]
+fn a_clock_that_has_swung_back_behind_the_log_may_not_leap_as_at_a_start() {
+    let mut solo = stepped_to(noon().plus(55 * SECOND));
+    solo.decide(5, &cut_of(solo.wall()), &[]);
+    for wall in [noon(), noon().minus(55 * SECOND)] {
+        solo.set_clock(wall);
+        assert!(!doubts(&solo));
+    }
+    solo.set_clock(noon().plus(25 * MINUTE));
+    assert!(doubts(&solo));
+}
+
+#[test]
 fn a_leap_is_never_believed_for_lasting_and_the_doubt_ends_when_it_is_taken_back() {
     let mut solo = stepped_to(noon().plus(10 * MINUTE));
     solo.wait(HOUR);
@@ -149,6 +161,17 @@ fn a_founder_doubts_its_clock_once_a_checked_block_shows_that_it_had_started_far
     let mut solo = blind_at(noon().plus(HOUR));
     solo.decide(1, &cut_of(noon()), &[]);
     assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
+}
+
+#[test]
+fn a_founder_without_a_block_follows_a_leap_after_30_s_but_still_judges_it_later() {
+    let mut solo = blind_at(noon());
+    solo.set_clock(noon().plus(HOUR));
+    assert!(doubts(&solo));
+    solo.suspend(31 * SECOND);
+    assert!(!doubts(&solo) && solo.clock_report().time.is_none());
+    solo.decide(1, &cut_of(noon()), &[]);
+    assert!(doubts(&solo));
 }
 
 #[test]

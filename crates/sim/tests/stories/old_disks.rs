@@ -307,6 +307,17 @@ fn power_cuts_and_failed_writes_never_make_a_disk_look_old_or_copied() {
 /// How often a transaction is in the log after a backup with its accepted batch has been put back. A handover
 /// to so many `seats` has voided that batch, so it was sealed again and saved, and `then` more has happened.
 fn copies_after_an_old_disk(seats: usize, then: fn(&mut Cluster)) -> usize {
+    copies_once_it_returns(seats, then, |it| {
+        assert_eq!(it.start(3).run_for(60 * SECOND).summary(3).disk_was_old, 1);
+    })
+}
+
+/// The same, with the history in which the validator `returns` on that backup.
+fn copies_once_it_returns(
+    seats: usize,
+    then: fn(&mut Cluster),
+    returns: fn(&mut Cluster),
+) -> usize {
     let mut cluster = Cluster::of(Shape { hands_over: true, spares: 1, ..four(true) });
     let request = cluster.lose(|it| it.to.0 == 3 && it.is_lane_vote()).submit_any(3, 100);
     assert!(cluster.run_for(SECOND).outcome(request).accepted.is_some());
@@ -317,18 +328,36 @@ fn copies_after_an_old_disk(seats: usize, then: fn(&mut Cluster)) -> usize {
     cluster.release().hand_over(0, &terms).start(3).run_for(10 * SECOND);
     assert_eq!(cluster.positions_of(request).len(), 1);
     then(&mut cluster);
-    cluster.roll_back(3, backup).start(3).run_for(60 * SECOND);
-    assert_eq!(cluster.summary(3).disk_was_old, 1);
+    returns(cluster.roll_back(3, backup));
     cluster.positions_of(request).len()
+}
+
+fn leaves(cluster: &mut Cluster) {
+    let mut terms = cluster.draft();
+    cluster.enrol(3, &mut terms).hand_over(0, &terms).run_for(10 * SECOND);
+}
+
+#[test]
+fn a_leaver_that_restarts_after_its_old_disk_was_exposed_hands_on_nothing() {
+    let restarts = |it: &mut Cluster| {
+        assert_eq!(it.cut_off(3).start(3).run_for(5 * SECOND).summary(3).disk_was_old, 1);
+        it.restart(3).run_for(SECOND).restart(3).release().run_for(60 * SECOND);
+    };
+    assert_eq!(copies_once_it_returns(4, leaves, restarts), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_leaver_on_an_old_disk_hands_on_nothing_before_its_witness_has_answered() {
+    let unheard = |it: &mut Cluster| {
+        it.set_witness_reachable(3, false).start(3).run_for(60 * SECOND);
+    };
+    assert_eq!(copies_once_it_returns(4, leaves, unheard), 1, "known issue: it does not wait");
 }
 
 #[test]
 fn an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_anew() {
     let falls_far_behind = |it: &mut Cluster| _ = it.run_for_blocks(0, 300);
-    let leaves = |it: &mut Cluster| {
-        let mut terms = it.draft();
-        it.enrol(3, &mut terms).hand_over(0, &terms).run_for(10 * SECOND);
-    };
     let histories: [fn(&mut Cluster); 3] = [|_| {}, falls_far_behind, leaves];
     assert_eq!(histories.map(|then| copies_after_an_old_disk(4, then)), [1; 3]);
 }

@@ -95,13 +95,26 @@ fn the_others_slow_down_for_f_plus_one_validators_that_are_short_of_processor_ti
     market.assert_that_it_recovers();
 }
 
-#[test]
-fn an_overloaded_leader_whose_own_vote_is_needed_casts_it() {
-    let mut market = Market::open(2, &[]);
+fn waits_of_a_bare_overloaded_quorum(seed: u64) -> Waits {
+    let mut market = Market::open(seed, &[]);
     (11..VALIDATORS).for_each(|id| _ = market.cluster.kill(id));
     market.trade(4);
-    let waits = market.slow_down(0..VALIDATORS, 10.0).trade(16);
+    market.slow_down(0..VALIDATORS, 10.0).trade(16)
+}
+
+#[test]
+fn an_overloaded_leader_whose_own_vote_is_needed_casts_it() {
+    let waits = waits_of_a_bare_overloaded_quorum(2);
     assert!(waits.stall <= 4 * SECOND, "{waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_bare_overloaded_quorum_stalls_for_four_seconds_at_most_in_every_history() {
+    for seed in 0..6 {
+        let waits = waits_of_a_bare_overloaded_quorum(seed);
+        assert!(waits.stall <= 4 * SECOND, "known issue: {waits:?} with seed {seed}");
+    }
 }
 
 /// An overloaded leader takes every owner's word for its certificates.

@@ -52,6 +52,21 @@ fn clocks_that_creep_ahead_together_move_time_by_a_minute_at_most() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn clocks_that_creep_ahead_from_different_bases_move_time_by_two_minutes_at_most() {
+    let mut cluster = timed(Shape::of(4));
+    set_clocks(cluster.excuse_lead(DAY), ALL, 50).run_for(5 * SECOND);
+    for id in [0, 1] {
+        cluster.restart(id).run_for(5 * SECOND);
+    }
+    for steps in 2..=8 {
+        set_clocks(&mut cluster, ALL, steps * 50).run_for(20 * SECOND);
+    }
+    let is_bounded = cluster.agreed_time() <= Some(cluster.true_time().plus(2 * MINUTE));
+    assert!(is_bounded, "known issue: the two pairs take turns at vouching for each other");
+}
+
+#[test]
 fn a_time_that_all_clocks_have_moved_ahead_stands_still_until_the_true_time_catches_up() {
     let mut cluster = timed(Shape::of(4));
     set_clocks(cluster.excuse_lead(50 * SECOND), ALL, 50).run_for_blocks(0, 3).run_until_quiet();
@@ -350,6 +365,20 @@ fn a_founder_without_a_block_and_one_confirmation_end_no_doubt() {
     each(&mut cluster, ALL, Cluster::start).confirm_clock(0).submit_any(0, 100);
     assert_eq!(doubters(cluster.run_for(MINUTE), ALL), [1, 2, 3]);
     assert!(cluster.agreed_time() <= Some(cluster.true_time()));
+}
+
+#[test]
+fn a_new_cluster_needs_no_operator_however_many_clocks_are_set_right_just_after_its_start() {
+    for wrong in 1..=4 {
+        for error in [3600, -3600] {
+            let mut cluster = Cluster::starting(Shape::of(4));
+            set_clocks(each(&mut cluster, ALL, Cluster::kill), &ALL[..wrong], error);
+            each(&mut cluster, ALL, Cluster::start).run_for(2 * SECOND);
+            set_clocks(&mut cluster, ALL, 0).run_for(MINUTE);
+            assert!(doubters(&cluster, ALL).is_empty(), "{wrong} were off by {error} s");
+            assert_saves(&mut cluster, 3);
+        }
+    }
 }
 
 #[test]
