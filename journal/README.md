@@ -41,6 +41,7 @@ No page is ever deleted.
 | babd862 | a build that was never released |
 | ec3b636a | release 0.3.0, with signed batches, mirrors and charters |
 | c7995528 | the release that mended the bugs of 0.3.0 |
+| fb3491b7 | release 0.4.0, with sealing, deadlines and shards |
 
 *The starting design* is the plan that we had before there was any code.
 Older pages keep the words of their day. A *runner* is now a proposer, a *finish* a commit certificate, a *status* a view change, a *led view* a leader view, and a *jump* a fast-forward.

@@ -48,3 +48,7 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [The promises of 0.4.0, checked from outside](the-promises-of-0.4.0.md) | The whole promise check ran to its end, with eight new cases. No case lost data or got a wrong answer. Two refusals were bugs, and one is open. |
 | [What became of the known issues of 190bdfcc](the-known-issues-of-190bdfcc.md) | What became of each of its 33 open bugs. Two redesigns ended eleven. |
 | [What writing the proofs found](what-the-proofs-found.md) | Writing the liveness argument in full showed a censor that could not be stopped, and two more holes. |
+| [An independent test of the small files, rehearsals, rights and drafts](breaking-files-rights-and-rehearsals.md) | It found fourteen faults, eight of them new. Eleven are mended, and a twelfth in part. |
+| [Review of the readers' and the export's fixes](breaking-the-readers-and-the-export.md) | Readers of periods and behind a balancer were never told to discard. Five of six finds are mended. |
+| [Attacking the fixes to paying](breaking-the-fixes-to-paying.md) | No key was paid twice, but five regressions lost or held up pending payments. |
+| [Three independent tests of 0.4.0](three-tests-of-0.4.0.md) | Independent tests of the core, the clients and the operator's tools found ten new bugs. |

@@ -12,9 +12,10 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A validator that was often cut off got nothing into the log](offers-after-a-reconnect.md)
 - [After an outage, the search for blocks waited for a peer that stayed down](search-that-waited-for-a-dead-peer.md)
 - [An asynchronous view needed a stale cut](stale-cut-in-a-bare-quorum.md)
-- [False claims stall an overloaded cluster in one history of four](false-claims-under-overload.md)
+- [False claims stalled an overloaded cluster in one history of four](false-claims-under-overload.md)
 - [Liars could fill the ordering thread with signature checks](signature-checks-without-a-budget.md)
 - [One liar slowed backfilling to a block a second](liar-paces-backfilling.md)
+- [One payer's parked batches filled small chunk stores](parked-batches-filled-small-stores.md)
 - [Submissions waited in silence for the retry cache](silent-wait-for-the-retry-cache.md)
 - [Two members with keys that cancel halted the log](keys-that-cancel.md)
 - [Validators that could not vote were counted as voters](voters-were-miscounted.md)

@@ -11,24 +11,31 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A payment waited out its timeout on a dead connection](call-outlived-by-a-dead-connection.md)
 - [A reload asked for a restart that then failed](reload-asked-for-a-restart-that-failed.md)
 - [A reload said `applied` of changes that it ignored](reload-said-applied-of-a-path-and-a-name.md)
+- [A restarted export went on behind refuted rows](export-went-on-behind-refuted-rows.md)
 - [A restore under `export --follow` booked payments twice](export-undoes-a-restore.md)
+- [A retry within the stated retry cache was logged twice](retry-cache-fell-short-by-a-batch.md)
 - [A revoked client stayed in while the key file was unreadable](revoked-client-while-keys-are-unreadable.md)
 - [A slow trigger stopped the exporter for good](a-slow-trigger-stops-the-exporter.md)
 - [A survivor's export passed for complete while it was still downloading](export-that-passed-for-complete.md)
 - [A token that was shown to every validator](a-token-shown-to-all.md)
+- [A token went to another firm's node](token-went-to-a-listed-url.md)
+- [A trigger that makes child tables spun the export](a-trigger-that-makes-child-tables-spun-the-export.md)
 - [A validator cut off a client that kept to its window](small-frames-at-a-validator.md)
 - [A validator said "paid" to a gateway's client](validator-took-a-payment.md)
+- [After a power cut, a client trusted retired keys again](retired-keys-trusted-after-a-power-cut.md)
 - [An export of an empty topic looked complete](export-of-an-empty-topic.md)
 - [An exporter followed a fork of the log](exporter-follows-a-fork.md)
 - [An exporter of one topic could miss a fork](topic-exporter-misses-a-fork.md)
 - [An exporter that was frozen in a `COPY` held up its spare](an-exporter-frozen-in-a-copy.md)
 - [An exporter waited for a right that it never had](exporter-waits-for-a-right-it-never-had.md)
+- [An upgraded port admitted view keys unasked](a-tokens-entry-admitted-keys.md)
 - [Answers that filled a client's memory](answers-that-filled-the-memory.md)
 - [Building an index ended the exporter](an-index-ends-the-exporter.md)
 - [Clients give up an upload that is still moving (open)](clients-give-up-thin-uploads.md)
 - [Clients that ignored their windows held up the others](clients-that-ignore-their-windows.md)
-- [Errors quoted secrets](errors-quoted-secrets.md)
+- [Creating an empty partition stopped the export](an-empty-partition-stopped-the-export.md)
 - [Errors quoted secrets that were given as paths or URLs](secrets-in-paths-and-urls.md)
+- [Errors quoted secrets](errors-quoted-secrets.md)
 - [One client's retries jammed a validator](retries-jam-a-validator.md)
 - [One failed read locked an open port until the next restart](failed-read-locked-the-port.md)
 - [One hung spare made a Python follower fall behind without end](a-hung-spare-and-python.md)
@@ -37,16 +44,24 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Python accepted a statement that `verify` refused](python-accepts-a-malformed-statement.md)
 - [Python gave a token to validator 0 if none was named](token-for-validator-0.md)
 - [Python paid only the tail of an iterator](python-paid-the-tail-of-an-iterator.md)
+- [Python passed over all its payments in silence](python-passed-over-its-payments.md)
+- [Python refused a long statement, and returned a broken one](python-statement-too-long-or-cut-off.md)
 - [Python took a list for a topic](list-taken-for-a-topic.md)
 - [Python took a proxy's error for the server's refusal](proxy-taken-for-the-server.md)
 - [Python took an answer that broke off in its headers for a lie](answer-cut-in-its-headers.md)
 - [Python took odd statements that Rust refuses](odd-statements-in-python.md)
+- [Python took view keys that everybody may read](python-took-open-view-keys.md)
 - [Python's `Gateway` sent its token in the clear](python-token-in-the-clear.md)
+- [Python's `follow("latest")` missed what was paid after the call](python-latest-began-too-late.md)
 - [Python's current read through a gateway ignored its timeout](python-current-read-waits-for-ever.md)
 - [Revoking the last client opened a port, or failed](last-client-revoked.md)
 - [Survivors said ready though more than f validators did not vote](ready-without-voters.md)
 - [The export ended before a restore had brought back the key that its trigger needs](export-ended-before-a-restore-brought-a-key.md)
+- [The export goes on beside books that were restored alone](export-beside-books-that-were-restored-alone.md)
 - [The export guessed when a restore was over](an-export-guessed-the-end-of-a-restore.md)
+- [The export never counted its rows](export-never-counted-its-rows.md)
+- [The export passed the booking trigger by](export-passed-the-booking-trigger-by.md)
+- [The export to an unlogged table had a silent hole](export-to-an-unlogged-table.md)
 - [The export took a new server's tables for the old ones, and waited for a renamed trigger](export-took-a-new-server-for-the-old.md)
 - [The export went on after its rows alone were restored](export-went-on-behind-old-rows.md)
 - [The export wrote into a database that was half restored](an-export-into-a-half-restored-database.md)

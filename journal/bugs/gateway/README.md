@@ -10,9 +10,12 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A block's stale time made a spare pay twice](stale-block-time-paid-twice.md)
 - [A burst of large payments filled a small gateway's disk](burst-filled-a-gateways-disk.md)
 - [A cache kept answers, and gave them out as current](a-cache-kept-answers.md)
+- [A charter cancelled a pending payment that its payee could read](a-charter-cancelled-a-payment-unasked.md)
 - [A client's slow reads held up its receipts](receipts-behind-slow-reads.md)
+- [A confirmation paid a key twice, and without it a busy gateway stopped for a day](a-confirmation-paid-a-key-twice.md)
 - [A cut UTF-16 file paid a cut amount](damaged-utf-16-was-paid.md)
 - [A damaged index made paid keys unknown, or stopped the start](index-forgets-keys.md)
+- [A few unknown payees ended a stream in an outage](each-part-waited-for-its-own-barrier.md)
 - [A flipped bit let a line of a list be paid twice](gap-in-a-list.md)
 - [A flood from an application's own address cuts off its new connections](flood-from-an-applications-address.md)
 - [A folder that was copied over another paid twice](folder-copied-over-another.md)
@@ -33,6 +36,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway that could not pay said that it was ready](ready-but-unable-to-pay.md)
 - [A gateway that filled its folder again could stay starting for ever](refill-never-polled-again.md)
 - [A gateway that had lowered the retention undid every later raise](lowering-undid-a-later-raise.md)
+- [A gateway that lagged gave a paid key 400](refusal-by-an-old-charter.md)
 - [A gateway that may not read](a-gateway-that-may-not-read.md)
 - [A gateway that no node admitted called its keys pending for ever](shut-out-gateway-said-pending.md)
 - [A gateway that only reads followed a fork](reading-gateway-followed-a-fork.md)
@@ -41,6 +45,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway that woke up paid again what its replacement had paid](a-gateway-that-woke-up.md)
 - [A gateway took a failed read for a damaged record](failed-read-taken-for-damage.md)
 - [A gateway whose first start reached no validator searches the whole log (open)](first-start-without-a-validator.md)
+- [A gateway with one validator never paid while a save took over 10 s](lease-gave-up-every-slow-barrier.md)
+- [A gateway without its view keys called a retry a conflict](retry-without-view-keys.md)
 - [A gateway's folder grew beyond `--disk-mb`](files-beside-the-disk-limit.md)
 - [A gateway's index outgrew the quarter that was left for it](index-outgrew-its-quarter.md)
 - [A gateway's page was too large for gRPC's libraries](pages-too-large-for-grpc.md)
@@ -48,14 +54,20 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A line that was retried by itself was paid again](line-retried-by-itself.md)
 - [A lone gateway needed the right to read after a change of keys](lone-gateway-stuck-after-new-keys.md)
 - [A lying home kept payments](homes-that-boast-and-keep.md)
+- [A monitor's token filled the audit log's disk, and stopped all payments](refusals-filled-the-audit-disk.md)
 - [A nearly full disk ended the compaction of a gateway's index for good](index-compaction-died.md)
 - [A paid key was never answered on a thin link](receipt-never-came-on-a-thin-link.md)
+- [A paid key with a `+` was called unknown, and then cancelled](plus-in-a-key.md)
+- [A payment left in the clear, or for a retired view key, after the charter that forbade it](payment-sent-for-a-former-list.md)
 - [A payment that somebody foresaw](foreseen-payment.md)
+- [A payment that the audit log had received was never paid, and got no further line](received-and-never-paid.md)
 - [A pending list vanished behind another application's conflict](list-withdrawn-for-a-stranger.md)
+- [A power cut took audit lines that a later sync should have covered](audit-lines-lost-in-a-power-cut.md)
 - [A raise after a lowering made a standby fill its folder for ever](refill-that-began-anew-for-ever.md)
 - [A request that a stream held for a day was paid twice](request-held-without-limit.md)
 - [A request that lay in a paused gateway's socket was paid twice](request-in-a-paused-socket.md)
 - [A retry with fewer topics was described wrongly](retry-was-misdescribed.md)
+- [A reused key got the outcome of its first use](a-reused-key-got-its-first-outcome.md)
 - [A saved payment was reported as denied](denied-though-saved.md)
 - [A second gateway on an outbox was slow to be refused](slow-refusal-of-a-held-outbox.md)
 - [A shortened list advised to pay a line again](shortened-list-called-a-paid-line-cancelled.md)
@@ -69,17 +81,20 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A standby on a thin link never got its first batch](standby-never-caught-up-on-a-thin-link.md)
 - [A standby outgrew `--disk-mb`](standby-outgrew-its-disk-limit.md)
 - [A standby paid a key from before the upgrade again](standby-paid-an-earlier-key.md)
+- [A standby that had been off stayed full of expired keys](a-standby-stayed-full-of-expired-keys.md)
 - [A standby with fewer `--keep-hours` paid twice](standby-with-fewer-keep-hours.md)
 - [A stranger could delay a gateway's payments, or fill its memory](strangers-at-a-gateway.md)
 - [A struck-off gateway said pending if its home had gone down first](struck-gateway-whose-home-was-down.md)
 - [A stuck gateway never paged at Prometheus's default interval](no-page-at-the-default-interval.md)
 - [A takeover waited for ever on dead connections](takeover-waited-on-dead-connections.md)
 - [A thief's false times made the spare pay twice](thiefs-times-paid-twice.md)
+- [A torn entry of the journal dropped payments that were synced](a-torn-entry-dropped-synced-payments.md)
 - [A waiting import held keys without limit, and raised no alert](import-held-keys-without-limit.md)
 - [A web page could pay, and write and read the log](a-web-page-pays.md)
 - [A wrong clock forgot young keys, or kept the outbox full](keys-aged-by-the-date.md)
 - [After a long stop a gateway paid nothing, and said that it was ready](keys-held-after-a-long-stop.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](garbage-among-sent-lines.md)
+- [An earlier gateway dropped a deadline, and the new clients called that success](earlier-gateway-dropped-a-deadline.md)
 - [An earlier release's index with over 255 runs could stop every start](index-with-over-255-runs.md)
 - [An empty folder that started before the outbox paid its keys again](empty-folder-before-the-outbox.md)
 - [An idle gateway did not notice that it was shut out](idle-gateway-missed-that-it-was-shut-out.md)
@@ -90,16 +105,23 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Any outbox may be a backup whose original has cancelled a key](any-outbox-may-be-a-backup.md)
 - [Behind a proxy, a key got another key's answer](answer-about-another-key.md)
 - [Behind a stock nginx, a backlog stopped a gateway for good](backlog-behind-a-proxy.md)
+- [Being cut off hid that a gateway's history was too short](cut-off-hid-a-short-history.md)
+- [Cancellations killed a gateway, or filled its folder for good](cancellations-killed-the-gateway.md)
 - [Damage to the outbox's last record passed for a torn tail](outbox-torn-tail.md)
 - [Each new line restarted the wait of `submit --lines`](each-line-restarted-the-wait.md)
+- [Every local user could read a gateway's payments](everybody-could-read-the-journal.md)
+- [Fast uptimes paid a key twice](fast-uptimes-paid-a-key-twice.md)
+- [Followers stopped all payments of a gateway with one validator](followers-starved-the-lease.md)
 - [Keys and topics that changed on the way](keys-that-changed-on-the-way.md)
 - [Keys that 0.3.0 had paid were dropped on a guess](keys-of-0.3.0-had-no-stated-retention.md)
 - [Lines that were paid in another cluster were called saved](lines-paid-in-another-cluster.md)
 - [Many payees at a home that is cut off](many-payees-at-a-cut-off-home.md)
 - [Near liars passed a gateway among themselves](near-liars-passed-a-chain-around.md)
+- [No alert fired while a nearly full audit disk refused every list](small-line-ended-the-audit-alarm.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)
 - [One failed write cancelled payments long before their deadline](disk-error-cancelled-early.md)
+- [One flipped bit in the journal dropped a pending payment](one-flipped-bit-dropped-a-pending-payment.md)
 - [One flipped bit kept an upgraded gateway from starting](damaged-outbox-stopped-the-start.md)
 - [One lagging validator made clients deny what a charter had done](denials-on-one-lagging-node.md)
 - [One new key in a full outbox failed the requests before it](a-group-failed-as-a-whole.md)
@@ -120,6 +142,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)
 - [Two wrong clocks before the cut-over paid a key twice](two-wrong-clocks-before-the-cut-over.md)
+- [While the audit log's disk hung, every retry stayed in memory](hung-audit-disk-kept-every-retry.md)
 - [`submit` passed over the gateway that it was given](submit-passed-over-a-named-gateway.md)
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)
 - [`tidelog dev` refused payments after an upgrade](dev-after-an-upgrade.md)
+- [gRPC's questions about a key had no time limit](grpc-question-without-a-limit.md)

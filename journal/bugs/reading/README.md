@@ -6,20 +6,25 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A change of `agree` stopped a payee's statements](changed-agree-stopped-statements.md)
 - [A current page that was cut short](current-page-cut-short.md)
 - [A fallback kept its first reason](a-fallback-kept-its-first-reason.md)
+- [A finished period lacked payments](finished-period-lacked-payments.md)
 - [A follower never again asked a validator that had once only voted](follower-and-a-former-voter.md)
 - [A follower with a period misjudged errors](follower-with-a-period-misjudges-errors.md)
 - [A full page ended a stale read as if it were complete](full-page-hides-a-false-end.md)
+- [A gateway served pages that it had proven false](gateway-served-refuted-pages.md)
 - [A gateway stopped reading when its only mirror had dropped the last slot read](only-mirror-dropped-the-last-slot.md)
+- [A lagging gateway called a listed payer unknown](lagging-gateway-denied-a-payer.md)
 - [A large receipt never arrived on a thin link](large-receipts-on-a-thin-link.md)
 - [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
 - [A late task split honest validators on a clean batch](late-task-splits-validators.md)
 - [A liar that trickled a receipt could hold a client for ever](liar-that-trickles.md)
 - [A limited read pointed past a slot that it had cut short](limited-read-skipped-the-rest-of-a-slot.md)
+- [A long poll skipped saved payments](long-poll-skipped-a-page.md)
 - [A look back began anew at each restart](look-back-begins-anew.md)
 - [A lost request was waited for as long as the outage had lasted](lost-request-waited-for.md)
 - [A mirror forgot its `--from`](a-mirror-forgot-its-first-slot.md)
 - [A mirror raised no alarm at a fork of the log](mirror-follows-a-fork.md)
 - [A mirror's barrier did not pass for three minutes](a-mirrors-barrier-did-not-pass.md)
+- [A pause, a handover, a fallback or the end of a page ended the late check](late-check-ended-with-its-request.md)
 - [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
 - [A read ended where the log had ended at an earlier request](old-prefix-in-a-page.md)
@@ -30,12 +35,17 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
-- [A statement that is made offline cannot name the founders' mirrors across the first handover (open)](offline-statement-across-the-first-handover.md)
 - [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
+- [A true offline statement across the first handover was rejected](offline-statement-across-the-first-handover.md)
 - [A true statement stopped verifying when its mirrors were replaced](statement-needed-its-mirrors.md)
 - [A validator that had not caught up said that the log ends early](answers-before-catching-up.md)
 - [A verified read stopped at an archived unclean batch](archived-unclean-batch.md)
+- [A verifier that could not tell called a proof unproven](cannot-tell-was-called-unproven.md)
 - [An answer to an earlier process made an honest batch invalid](late-answer-after-restart.md)
+- [An offline mirror never saw that a copy had been finished](offline-mirror-never-saw-a-finished-copy.md)
+- [An offline mirror took a block's attestations from one archive alone](offline-mirror-took-one-archives-attestations.md)
+- [An offline read left out payments that it could see, and succeeded](offline-read-passed-a-visible-hole.md)
+- [Before the cut-over, the new `verify` called the old nodes' answers false](verify-blamed-the-nodes-of-the-old-release.md)
 - [Each page of a payee waited for a hung home](each-page-waited-for-a-hung-home.md)
 - [Followers that ended by themselves](followers-that-ended.md)
 - [Four liars stopped a validator from serving downloads](greedy-archive-requests.md)
@@ -47,12 +57,14 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One liar could hold up a reader by giving the same chunk for ever](repeated-stand-in-chunk.md)
 - [One read by topic made a gateway's reads of the whole log wait for checkpoints](whole-reads-waited-for-checkpoints.md)
 - [One reader of thinned slots held up the others (partly open)](recalls-without-turns.md)
+- [Payments were called foreign although their view keys had come](foreign-by-stale-view-keys.md)
 - [Readers of a bucket that hung held up every other client](readers-of-a-hung-bucket.md)
 - [Readers that looked back at once blocked all reads of a gateway](look-backs-that-blocked-their-connection.md)
 - [Readers timed out while they waited for their rate, and each retry was charged again](readers-that-timed-out-on-their-rate.md)
 - [Reads of slots that nobody could serve held up all other old reads](lost-slots-took-all-recalls.md)
 - [Reads that a liar drew out](reads-drawn-out-by-a-liar.md)
 - [The count of ready mirrors ignored membership](too-few-mirrors-ignored-membership.md)
+- [The order to discard looked like a passing failure](order-to-discard-looked-like-a-timeout.md)
 - [True answers, given just in time, held up reading](answers-just-in-time.md)
 - [Two verifiers that differed](verifiers-that-differed.md)
 - [`set-mirrors` locked a validator out of its cluster file](set-mirrors-changed-the-owner.md)

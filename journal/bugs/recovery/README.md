@@ -19,9 +19,12 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A rollback without a witness left a note that vouched for a backup](rollback-without-a-witness.md)
 - [A validator whose witness took no write said that it voted](witness-that-took-no-write.md)
 - [A witness could be a link into the data folder](witness-linked-into-the-data.md)
+- [A witness that was left behind by a move forked the log](witness-left-behind-by-a-move.md)
 - [After a quota was lowered, a new disk stayed recovering while the log was idle](recent-blocks-over-a-lowered-quota.md)
+- [An old disk logged its accepted transactions a second time](an-old-disk-logged-its-batches-again.md)
 - [An unmounted witness was believed](unmounted-witness-was-believed.md)
 - [Junk behind the index kept an idle validator restoring](junk-beside-a-lost-journal.md)
+- [Local tunnels made a validator drop its guards, and the log forked](tunnels-passed-for-a-rehearsal.md)
 - [Members with twins of an honest key kept its peers from connecting](twin-keys.md)
 - [One empty or copied disk halted a founding, and nobody said which](one-empty-disk-halted-a-founding.md)
 - [One liar kept a new disk recovering while the cluster was idle](recovery-in-an-idle-cluster.md)
@@ -35,3 +38,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Two restored disks forked the log under default settings](restored-disks-fork-by-default.md)
 - [Voting went on through an outage of the witness](voting-through-a-witness-outage.md)
 - [`--moved` spoiled the folder of a newcomer that had not started](moved-spoiled-a-newcomers-folder.md)
+- [`status` suggested the command that can fork the log](status-suggested-moved.md)
+- [`witness --gone` with a last slash had no effect](a-last-slash-voided-the-word.md)

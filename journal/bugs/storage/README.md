@@ -23,15 +23,23 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A log that a repair cut back was not retrieved again](unnoticed-cut-back.md)
 - [A lost archive was never noticed, and the runbook abandoned one](lost-archive.md)
 - [A lost disk was never restored after one unclean batch](unclean-batch-never-restored.md)
+- [A lost last write passed for a torn tail](lost-last-write-passed-for-a-torn-tail.md)
+- [A mirror never mended its bucket, and `fsck` passed it](mirror-never-mended-its-bucket.md)
+- [A mirror or shard deleted its last sound copy](last-sound-copy-was-deleted.md)
 - [A mirror reported mended damage for ever](a-mirror-reported-mended-damage.md)
 - [A mirror that began late reported damage to its sound manifest](late-mirror-reported-its-manifest.md)
+- [A node that was uploading downloaded a pack again for each slot](any-put-kept-a-pack-out-of-the-cache.md)
 - [A pack whose reads hung held up thinning, and an unreadable one a start on a full disk](thinning-behind-a-bad-pack.md)
+- [A passed `fsck` counted as failed after a power cut](passed-fsck-came-back-as-failed.md)
 - [A peer passed on a cue that was old, or incomplete](cue-heard-from-a-peer.md)
 - [A proxy's page passed for the bucket's answer](a-proxys-page-passed-for-the-bucket.md)
 - [A rebuild hid one loss and caused another](a-rebuild-that-hid-losses.md)
 - [A restart forgot damage that was already found](a-restart-forgot-found-damage.md)
+- [A restart forgot damage, although the witness answered](witness-was-not-told-of-damage.md)
 - [A restored archive served its slots up to a hundred times slower](repairs-in-overlapping-packs.md)
 - [A saved batch that was read as garbage was saved again by a retry](garbage-in-the-retry-cache.md)
+- [A shard never found damage in its archive](shard-never-read-its-archive.md)
+- [A shard's `fsck` passed without `owner`, its list of losses or its catalogue](shard-fsck-passed-without-its-small-files.md)
 - [A slow archive stopped the download, and nothing said why](slow-archive-in-silence.md)
 - [A start needed room that it could not make](start-on-a-full-disk.md)
 - [A start on a full disk archived before it had shut earlier releases out](way-back-from-a-full-disk.md)
@@ -76,12 +84,14 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The cue came though a pack or a segment of chunks stayed unreadable](cue-despite-unreadable-files.md)
 - [The cue came though the bucket had lost a pack that was never listed](packs-that-were-never-listed.md)
 - [The cue came while the tree still had holes](holes-in-the-tree.md)
+- [The earlier release wrecked an upgraded folder](earlier-release-wrecked-an-upgraded-folder.md)
 - [The move to a bucket failed with some prefixes](odd-bucket-prefix.md)
 - [The name of a pack could excuse a gap that a forger had made](gaps-of-old-packs.md)
 - [The scrub of a bucket stopped the download on a thin link](scrub-starves-the-download.md)
 - [The size of the archive began at 0 after each start](archive-size-after-a-restart.md)
 - [The status named a sound pack when the archive's owner could not be read](unreadable-owner-unnamed.md)
 - [Thinning without a reserve gave up after one failed deletion](thinning-gave-up-after-one-failure.md)
+- [Two `view-key new` at once lost a secret key](small-files-were-each-written-in-their-own-way.md)
 - [Unclean batches beside a lost pack: no cue for ever, or a false one](unclean-chunks-beside-lost-packs.md)
 - [Validators that shared a prefix all claimed it](shared-prefix.md)
 - [What a plain `fsck` has found was not known to the validator](plain-fsck-tells-nobody.md)

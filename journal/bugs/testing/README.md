@@ -23,6 +23,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The simulator blamed a validator for a message from before its recovery](simulator-blamed-a-message-from-before-a-recovery.md)
 - [The simulator called a void chunk lost](checker-lagged-behind-a-disk.md)
 - [The simulator distrusted a newest disk that came back after a wipe](simulator-distrusted-a-newest-disk.md)
+- [The simulator took a held message for one that a recovering validator had just made](a-held-message-was-taken-for-a-forgotten-one.md)
 - [The simulator's audit missed a slot](simulator-missed-a-slot.md)
 - [The simulator's gateways forgot keys that a real folder keeps](simulator-forgot-keys-that-a-folder-keeps.md)
 - [The test of a cut-off home failed with ticks](cut-off-test-failed-with-ticks.md)

@@ -5,6 +5,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
 - [A busy peer's questions about clocks got no answers](clock-questions-shared-a-budget.md)
 - [A clock that leapt to and fro paused saving at every leap](flapping-clock-paused-saving.md)
+- [A founder without a block vouched for any clock](a-founder-without-a-block-vouched-for-any-clock.md)
 - [A hung disk used up the voters' wait for the time](a-hung-disk-used-up-the-wait-for-time.md)
 - [A late clock that kept stepping stopped all saving](a-stepping-late-clock-stopped-saving.md)
 - [A late correction of a clock was doubted for minutes, though peers knew better](late-correction-was-doubted-for-minutes.md)
@@ -13,6 +14,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A new cluster believed any clock at once](founded-on-wrong-clocks.md)
 - [A payment after a stall was backdated](a-payment-backdated-by-a-stall.md)
 - [A read of a finished period ended early](finished-period-ends-early.md)
+- [A short outage of the witness ended the doubt about a clock](a-failed-write-ended-a-doubt.md)
 - [A short stall soon after the voters had given up backdated entries](short-stall-after-giving-up.md)
 - [A stall left lanes unable to tick](a-stall-left-lanes-unable-to-tick.md)
 - [A statement gave a time to a payment that has none](untimed-payment-in-a-statement.md)
@@ -25,5 +27,6 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [False ticks added up in a stall](false-ticks-added-up-in-a-stall.md)
 - [Full chunk stores used up the voters' wait for the time](full-chunk-stores-used-up-the-wait-for-time.md)
 - [Slow views outlasted the wait for a cut with the ticks](slow-views-outlasted-the-wait-for-a-cut.md)
+- [Small steps of a quorum's clocks added up without end](small-steps-added-up.md)
 - [Small steps of the clocks lifted the wait for the time](small-steps-lift-the-wait-for-time.md)
 - [Voters that had given up did not wait for a corrected clock](given-up-voters-ignored-corrected-clocks.md)

@@ -20,6 +20,7 @@ The client port, the Rust and Python libraries, and the export to PostgreSQL. In
 - The exporter [moves its position in the same transaction as its rows](exporting-once.md), so it needs no leader.
 - [Any load by somebody else breaks a seal](sealing-the-export.md) on its tables, and only an operator's command makes a new seal.
 - The exporter [turns off the server's timeouts](exporter-and-postgresql-settings.md) for its own session.
+- [Every write locks the tables and checks them](checking-the-exports-tables.md), and [the late check outlasts a restart](the-exports-late-check.md).
 
 ## Superseded
 

@@ -11,6 +11,9 @@ How an application's payment counts once, and how its gateway gets it ordered qu
 - A payment that must be signed again, or is cancelled, [moves to the back of the queue](signing-again-and-cancelling.md). Each payment of a list [knows its predecessors](predecessors-in-lists.md).
 - [A quoted idempotency key and its bare form](quoted-keys-and-encodings.md) are one payment, and an encoded body is refused.
 - The outbox of a release before 0.3.0 [is imported where it lies](importing-earlier-outboxes.md).
+- [A pending key keeps its number, and the journal notes only changes](a-journal-of-changes.md).
+- [Keys from before the cut-over age only by beats](keys-across-the-cut-over.md), which replaces the operator's confirmation of earlier times.
+- [Every upload needs a lease on the list of parties](a-lease-on-the-parties.md).
 
 **Choosing validators**
 

@@ -27,6 +27,8 @@ Receipts, verified reads, topics, mirrors and shards.
 - A mirror [fetches a batch while that is being ordered](fetching-ahead-of-the-order.md). It [does not take its own busy processors for a full link](mirrors-that-lagged.md), and [asks for little more than it needs](mirrors-at-the-peak.md) while it is behind.
 - A mirror can be [split into a coordinator and shards](shards.md), which [seldom ask for second copies](payees-that-keep-up.md) while their links are full, and have [enough work and a calm estimate](shards-at-2-kb.md) to fill them.
 - A mirror's bucket [holds the proofs of every block](an-archive-proves-itself.md), so a copy of it can be read with all validators off.
+- [The late check belongs to the client](late-check-of-a-client.md), and not to one request.
+- A page says [whose attestations count in epoch 0, once it has ended](mirrors-across-the-first-handover.md).
 
 ## Superseded
 

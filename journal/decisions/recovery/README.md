@@ -14,6 +14,8 @@ How a validator avoids contradicting itself after a crash, a lost disk or a rest
 - [A note off the disk exposes a snapshot](the-witness.md), and a journal that names its own file exposes a copy.
 - [Every validator has such a witness](an-exact-witness.md), and no vote leaves before the witness has its stamp. [Only votes wait for it](two-writes-of-the-witness.md), so a payment waits for two of its writes.
 - [Each witness retires the one before it](one-witness-at-a-time.md), and an empty witness waits for an operator. A disk that [has never had a witness](a-first-witness.md) also needs its peers' or its operator's confirmation.
+- [A rehearsal says that it is one](a-rehearsal-says-so.md), and no address makes it so.
+- [A resumed snapshot can still sign twice](a-resumed-snapshot-signs-twice.md), since the only fix delays every payment.
 
 **What operators see**
 
