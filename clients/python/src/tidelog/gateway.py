@@ -254,7 +254,9 @@ class Gateway:
         Once you have discarded that, give the error's `slot` as `discarded` to every later read.
         """
         terms = {"payer": payer, "since": in_rfc_3339(since), "until": in_rfc_3339(until)}
-        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable)
+        pager = Pager(
+            self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable
+        )
         return pager.read(current, self._timeout)
 
     def follow(
@@ -270,7 +272,9 @@ class Gateway:
     ) -> Iterator[Counted]:
         """Yields the same from `slot` on, and waits for more at the end."""
         terms = {"payer": payer, "since": in_rfc_3339(since)}
-        pager = Pager(self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable)
+        pager = Pager(
+            self._port, slot, _any_topic(topic), unsigned, terms, discarded, on_unreadable
+        )
         return pager.follow(self._timeout)
 
     def _require_deadlines(self) -> None:
