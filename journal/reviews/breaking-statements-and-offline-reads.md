@@ -37,3 +37,5 @@ Proofs from a running cluster of the release before 0.4.0, the gateway's `/v1/ve
 | The two false statements | [Fixed.](../bugs/reading/early-list-forged-a-statement.md) An early list is refused again, whatever the flags, and vectors now have one with a lower `agree`. |
 | The second archive | [Fixed.](../bugs/reading/second-archive-failed-an-offline-read.md) The proof of the newest epoch wins. |
 | A first charter that raises `agree` | Open, with an expected failure, and G17 names the exception. `verify` now says that it cannot judge that statement, and no longer calls it false or its signers retired. |
+
+The export's two finds are mended too: [a position that was moved](../bugs/clients/a-moved-position-was-called-refuted.md), and [signers that it had convicted](../bugs/clients/export-forgot-that-it-had-convicted-its-signers.md).

@@ -23,7 +23,9 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A validator cut off a client that kept to its window](small-frames-at-a-validator.md)
 - [A validator said "paid" to a gateway's client](validator-took-a-payment.md)
 - [After a power cut, a client trusted retired keys again](retired-keys-trusted-after-a-power-cut.md)
+- [An export called true rows refuted, or spun, after its position was moved back](a-moved-position-was-called-refuted.md)
 - [An export of an empty topic looked complete](export-of-an-empty-topic.md)
+- [An export went on behind a row whose signers it had convicted](export-forgot-that-it-had-convicted-its-signers.md)
 - [An exporter followed a fork of the log](exporter-follows-a-fork.md)
 - [An exporter of one topic could miss a fork](topic-exporter-misses-a-fork.md)
 - [An exporter that was frozen in a `COPY` held up its spare](an-exporter-frozen-in-a-copy.md)

@@ -33,6 +33,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A removed mirror stayed ready](removed-mirror-stayed-ready.md)
 - [A removed mirror's client kept its access](removed-mirrors-client-kept-access.md)
 - [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
+- [A second archive made a sound offline read fail](second-archive-failed-an-offline-read.md)
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
 - [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
@@ -55,6 +56,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One answer of a liar took 2 GB](answer-takes-gigabytes.md)
 - [One large bad batch made every later one dear](large-proof-read-again.md)
 - [One liar could hold up a reader by giving the same chunk for ever](repeated-stand-in-chunk.md)
+- [One mirror forged a statement with an old list of mirrors](early-list-forged-a-statement.md)
 - [One read by topic made a gateway's reads of the whole log wait for checkpoints](whole-reads-waited-for-checkpoints.md)
 - [One reader of thinned slots held up the others (partly open)](recalls-without-turns.md)
 - [Payments were called foreign although their view keys had come](foreign-by-stale-view-keys.md)

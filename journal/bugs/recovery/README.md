@@ -6,9 +6,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A backup from before the first witness voted beside an empty one](backup-from-before-the-first-witness.md)
 - [A backup went unnoticed after a short run on an empty disk](backup-after-an-empty-disk.md)
 - [A bad sector in the journal went unread until the next start](journal-that-nobody-read.md)
+- [A copied witness passed for its original unless its lineage was tied](untied-witness-passed-for-its-original.md)
 - [A former witness that was not retired vouched for a backup](former-witness-was-not-retired.md)
 - [A late put undid the list of former witnesses](a-late-put-undid-the-list-of-witnesses.md)
 - [A late put undid the note in a bucket](a-late-put-undid-the-witness.md)
+- [A leaver forgot at a restart that its disk was old](an-exposed-leaver-forgot-that-at-a-restart.md)
 - [A lost journal or a rollback forgot a former witness](former-witness-was-forgotten.md)
 - [A new witness hid an old disk](new-witness-hid-an-old-disk.md)
 - [A newcomer recovered though all its peers were up, and liars then stalled the log](a-newcomer-recovered-needlessly.md)

@@ -9,6 +9,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A bucket's error could show its credentials to every client](bucket-errors-echoed-credentials.md)
 - [A bucket's failures did not say what was wrong](bucket-errors-without-a-cause.md)
 - [A chunk that was stored after its block was taken for void](chunk-stored-after-its-block.md)
+- [A chunk was deleted on the word of a cache](deleted-on-the-word-of-a-cache.md)
 - [A damaged recent block halted the log at the next restart](damaged-recent-block.md)
 - [A download that could not be written stopped in silence](silent-write-errors.md)
 - [A download that filled the disk kept the log from being thinned](failed-append-stopped-thinning.md)
@@ -38,6 +39,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A restart forgot damage, although the witness answered](witness-was-not-told-of-damage.md)
 - [A restored archive served its slots up to a hundred times slower](repairs-in-overlapping-packs.md)
 - [A saved batch that was read as garbage was saved again by a retry](garbage-in-the-retry-cache.md)
+- [A shard deleted its last copy on the word of an old reading](deleted-on-the-word-of-an-old-reading.md)
 - [A shard never found damage in its archive](shard-never-read-its-archive.md)
 - [A shard's `fsck` passed without `owner`, its list of losses or its catalogue](shard-fsck-passed-without-its-small-files.md)
 - [A slow archive stopped the download, and nothing said why](slow-archive-in-silence.md)
@@ -71,6 +73,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One damaged file in `own/` held up every submission and current read](damaged-own-batch-held-up-all.md)
 - [One unreadable batch that was long ordered stopped all submissions](unreadable-ordered-batch.md)
 - [Packs stayed passed over long after an outage, and were called damaged](passed-over-for-too-long.md)
+- [Reading back made a validator stop voting sooner while its bucket was down](outage-stopped-votes-sooner.md)
 - [Reads that failed now and then kept the cue away for good](pass-that-never-ends.md)
 - [Repairs of a lost archive filled the disk](repairs-that-filled-the-disk.md)
 - [Repairs were archived under the name that could not be read](second-copy-under-an-unreadable-name.md)
@@ -97,6 +100,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [What a plain `fsck` has found was not known to the validator](plain-fsck-tells-nobody.md)
 - [Whoever could write to a bucket could make its validator lie](forged-packs.md)
 - [Writes that reported success, and went astray](writes-that-went-astray.md)
+- [`fsck --rebuild` locked the earlier release out of a shard's folder](rebuild-locked-the-earlier-release-out-of-a-shard.md)
 - [`fsck` passed a disk whose newest blocks were gone](fsck-and-the-newest-blocks.md)
 - [`fsck` passed a validator that had lost all its chunks](fsck-and-a-loss-in-the-journal.md)
 - [`fsck` passed damaged framing that no power cut can leave](fsck-passed-damaged-framing.md)

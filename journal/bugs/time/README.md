@@ -4,8 +4,10 @@ Each page says how the bug showed, its cause, the fix and the test. A later [dec
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
 - [A busy peer's questions about clocks got no answers](clock-questions-shared-a-budget.md)
+- [A clock that had swung back could leap by half an hour](a-clock-that-swung-back-could-leap.md)
 - [A clock that leapt to and fro paused saving at every leap](flapping-clock-paused-saving.md)
 - [A founder without a block vouched for any clock](a-founder-without-a-block-vouched-for-any-clock.md)
+- [A founding never saved if over f clocks were set in its first seconds](a-founding-stopped-when-clocks-were-set.md)
 - [A hung disk used up the voters' wait for the time](a-hung-disk-used-up-the-wait-for-time.md)
 - [A late clock that kept stepping stopped all saving](a-stepping-late-clock-stopped-saving.md)
 - [A late correction of a clock was doubted for minutes, though peers knew better](late-correction-was-doubted-for-minutes.md)
