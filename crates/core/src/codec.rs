@@ -28,10 +28,20 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// The same behind so many `zeros`, in which the caller can put a head.
 pub fn encode_behind<T: Serialize + ?Sized>(zeros: usize, value: &T) -> Vec<u8> {
-    let length = postcard::experimental::serialized_size(value).expect(KNOWN_LENGTHS);
-    let mut bytes = Vec::with_capacity(zeros + length);
+    let mut bytes = Vec::with_capacity(zeros + length(value));
     bytes.resize(zeros, 0);
-    postcard::to_io(value, bytes).expect(KNOWN_LENGTHS)
+    append(&mut bytes, value);
+    bytes
+}
+
+/// The length of that form.
+pub fn length<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect(KNOWN_LENGTHS)
+}
+
+/// Adds that form to `bytes`.
+pub fn append<T: Serialize + ?Sized>(bytes: &mut Vec<u8>, value: &T) {
+    postcard::to_io(value, bytes).expect(KNOWN_LENGTHS);
 }
 
 /// The most memory that decoding `length` bytes from a peer may take. Tests and fuzzing hold every

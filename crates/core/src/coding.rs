@@ -2,14 +2,16 @@
 //! back, under one root, and their fingerprints under another. Chunks 0 to k − 1 are the batch itself,
 //! cut up and padded with zeros.
 
+use std::cell::Cell;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 
-use crate::erasure::{STRIPE_BYTES, parity};
+use crate::erasure::{Coder, STRIPE_BYTES};
 use crate::fingerprint::{Fingerprinter, Row, code_rows, row_tree};
 use crate::merkle::{self, Tree};
-use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId, VerifiedChunk};
+use crate::{Chunk, Commitment, Digest, Layout, Thresholds, ValidatorId, VerifiedChunk, in_parts};
 
 /// Pages are hashed 16 at a time, and a stripe with fewer than this would leave many of those places idle.
 const LEAST_STRIPE_PAGES: usize = 64;
@@ -19,7 +21,7 @@ const LEAST_STRIPE_PAGES: usize = 64;
 #[derive(Clone, Debug)]
 pub struct Encoding {
     pub(crate) layout: Layout,
-    chunks: Bytes,
+    chunks: Vec<Bytes>,
     /// Over the pages of each data chunk.
     pub(crate) page_trees: Vec<Tree>,
     pub(crate) tree: Tree,
@@ -34,17 +36,25 @@ impl Encoding {
         if size == 0 {
             let tree = Tree::new(vec![Digest::ZERO]);
             let rows = OnceLock::from((Vec::new(), tree.clone()));
-            return Self { layout, chunks: Bytes::new(), page_trees: Vec::new(), tree, rows };
+            return Self {
+                layout,
+                chunks: vec![Bytes::new(); thresholds.n],
+                page_trees: Vec::new(),
+                tree,
+                rows,
+            };
         }
-        let mut chunks = Vec::with_capacity(thresholds.n * size);
-        let data = DataChunks::new(&layout, bytes);
-        parity(thresholds, size, data.iter(), |coded| {
-            data.iter().chain(coded).for_each(|chunk| chunks.extend_from_slice(chunk));
+        let mut chunks = Vec::from_iter((0..thresholds.n).map(|_| Vec::with_capacity(size)));
+        let (data, mut hashes) = (DataChunks::new(&layout, bytes), Vec::new());
+        data.code(&data.stripes(), |_, stripe| {
+            chunks.iter_mut().zip(stripe).for_each(|(chunk, it)| chunk.extend_from_slice(it));
+            hashes.extend(page_hashes(&layout, stripe));
         });
-        let mut page_trees = page_trees(&layout, &chunks.chunks(size).collect::<Vec<_>>());
+        let mut page_trees = trees_over(&hashes, thresholds.n);
         let tree = tree_above(&layout, &page_trees);
         page_trees.truncate(thresholds.k);
-        Self { layout, chunks: chunks.into(), page_trees, tree, rows: OnceLock::new() }
+        let chunks = chunks.into_iter().map(Bytes::from).collect();
+        Self { layout, chunks, page_trees, tree, rows: OnceLock::new() }
     }
 
     /// The root of its chunks. For an empty batch it is [`Digest::ZERO`].
@@ -57,18 +67,17 @@ impl Encoding {
         Commitment { root: self.root(), prints: self.rows().1.root() }
     }
 
-    /// The chunk of `holder`, a member, with both paths. It shares, and so keeps alive, the memory of
-    /// all n.
+    /// The chunk of `holder`, a member, with both paths.
     pub fn chunk(&self, holder: ValidatorId) -> Chunk {
-        let data = self.chunks.slice_ref(self.data(holder.index()));
+        let data = self.chunks[holder.index()].clone();
         let [path, row_path] = [&self.tree, &self.rows().1].map(|tree| self.path(tree, holder));
         Chunk { data, path, row_path }
     }
 
-    /// A copy of the chunk of `holder`, without its row's path. That is all that a reader of a clean
+    /// The chunk of `holder`, without its row's path. That is all that a reader of a clean
     /// batch needs, and all that can be made again from one: its `prints` may be false.
     pub fn chunk_without_row_path(&self, holder: ValidatorId) -> Chunk {
-        let data = Bytes::copy_from_slice(self.data(holder.index()));
+        let data = self.chunks[holder.index()].clone();
         Chunk { data, path: self.path(&self.tree, holder), row_path: Vec::new() }
     }
 
@@ -81,14 +90,12 @@ impl Encoding {
         self.rows().0[..self.page_trees.len()].concat()
     }
 
-    pub(crate) fn data(&self, chunk: usize) -> &[u8] {
-        &self.chunks[chunk * self.layout.chunk_bytes..][..self.layout.chunk_bytes]
-    }
-
     fn rows(&self) -> &(Vec<Row>, Tree) {
         self.rows.get_or_init(|| {
-            let data = &self.chunks[..self.layout.thresholds.k * self.layout.chunk_bytes];
-            let rows = codeword_rows(&self.layout, &self.root(), data);
+            let (code, points) =
+                (self.layout.thresholds, Fingerprinter::new(&self.layout, &self.root()));
+            let rows =
+                code_rows(code, self.chunks[..code.k].iter().map(|it| points.row(it)).collect());
             let tree = row_tree(&rows);
             (rows, tree)
         })
@@ -96,18 +103,32 @@ impl Encoding {
 }
 
 impl Commitment {
-    /// The [`Encoding::commitment`] of `bytes`, with less work, for whoever needs no chunk.
+    /// The [`Encoding::commitment`] of `bytes`, with less work, for whoever needs no chunk. A large
+    /// batch is shared among threads.
     pub fn of(thresholds: Thresholds, bytes: &[u8]) -> Self {
+        if bytes.is_empty() {
+            return Self { root: Digest::ZERO, prints: Digest::ZERO };
+        }
         let layout = Layout::new(thresholds, bytes.len() as u32);
-        let root = root_of(thresholds, bytes, &[]).expect("no known chunk can differ");
-        let rows = (!bytes.is_empty()).then(|| codeword_rows(&layout, &root, bytes));
-        Self { root, prints: rows.map_or(Digest::ZERO, |rows| row_tree(&rows).root()) }
+        let data = DataChunks::new(&layout, bytes);
+        let hashes = in_parts(&data.stripes(), bytes.len(), |stripes| {
+            let mut hashes = Vec::new();
+            data.code(stripes, |_, stripe| hashes.extend(page_hashes(&layout, stripe)));
+            hashes
+        });
+        let root = tree_above(&layout, &trees_over(&hashes.concat(), thresholds.n)).root();
+        let points = Fingerprinter::new(&layout, &root);
+        let rows = in_parts(&Vec::from_iter(data.iter()), bytes.len() / 2, |chunks| {
+            Vec::from_iter(chunks.iter().map(|it| points.row(it)))
+        });
+        let rows = code_rows(thresholds, rows.into_iter().flatten().collect());
+        Self { root, prints: row_tree(&rows).root() }
     }
 }
 
 /// The k data chunks of a batch that is not empty. Only those with padding are copied.
 struct DataChunks<'a> {
-    size: usize,
+    layout: Layout,
     full: &'a [u8],
     padded: Vec<u8>,
 }
@@ -118,43 +139,63 @@ impl<'a> DataChunks<'a> {
         let (full, rest) = bytes.split_at(bytes.len() / size * size);
         let mut padded = rest.to_vec();
         padded.resize(layout.thresholds.k * size - full.len(), 0);
-        Self { size, full, padded }
+        Self { layout: *layout, full, padded }
     }
 
     fn iter(&self) -> impl Iterator<Item = &[u8]> + Clone {
-        self.full.chunks(self.size).chain(self.padded.chunks(self.size))
+        let size = self.layout.chunk_bytes;
+        self.full.chunks(size).chain(self.padded.chunks(size))
+    }
+
+    /// Cuts a chunk into *stripes* of whole pages. One stripe of all n chunks stays in the cache.
+    fn stripes(&self) -> Vec<Range<usize>> {
+        let Layout { thresholds, chunk_bytes, page_bytes, .. } = self.layout;
+        let pages = (STRIPE_BYTES / page_bytes).max(LEAST_STRIPE_PAGES);
+        let width = pages.div_ceil(thresholds.n) * page_bytes;
+        (0..chunk_bytes).step_by(width).map(|start| start..chunk_bytes.min(start + width)).collect()
+    }
+
+    /// Gives `take` each of `stripes`, with that part of all n chunks.
+    fn code<'s>(
+        &self,
+        stripes: impl IntoIterator<Item = &'s Range<usize>>,
+        mut take: impl FnMut(&Range<usize>, &[&[u8]]),
+    ) {
+        let mut coder = Coder::new(self.layout.thresholds);
+        for stripe in stripes {
+            let data = self.iter().map(|it| &it[stripe.clone()]);
+            coder.parity(stripe.len(), data.clone(), |coded| {
+                take(stripe, &[Vec::from_iter(data), coded].concat());
+            });
+        }
     }
 }
 
-/// The [`Encoding::root`] of `bytes`, with less work. It codes one stripe of all chunks at a time, which stays in the
-/// cache, and compares the `known` chunks instead of hashing them. It is `None` if one of those differs. They must have
-/// been verified for a batch of the same length.
+/// The [`Encoding::root`] of `bytes`, with less work. It keeps no chunk, and compares the `known` ones instead of
+/// hashing them. It is `None` if one of those differs. They must have been verified for a batch of the same length.
 pub(crate) fn root_of(
     thresholds: Thresholds,
     bytes: &[u8],
     known: &[&VerifiedChunk],
 ) -> Option<Digest> {
     let (layout, n) = (Layout::new(thresholds, bytes.len() as u32), thresholds.n);
-    let size @ 1.. = layout.chunk_bytes else { return Some(Digest::ZERO) };
+    if bytes.is_empty() {
+        return Some(Digest::ZERO);
+    }
     let data = DataChunks::new(&layout, bytes);
 
     let mut leaves = vec![None; n];
     known.iter().for_each(|it| leaves[it.holder().index()] = Some(it.leaf));
     let others = Vec::from_iter((0..n).filter(|at| leaves[*at].is_none()));
-    let pages = (STRIPE_BYTES / layout.page_bytes).max(LEAST_STRIPE_PAGES);
-    let (width, mut hashes) = (pages.div_ceil(n) * layout.page_bytes, Vec::new());
-    for start in (0..size).step_by(width) {
-        let end = size.min(start + width);
-        let data = data.iter().map(|it| &it[start..end]);
-        let fits = parity(thresholds, end - start, data.clone(), |coded| {
-            let stripe = [Vec::from_iter(data), coded].concat();
-            hashes
-                .extend(page_hashes(&layout, &Vec::from_iter(others.iter().map(|at| stripe[*at]))));
-            known.iter().all(|it| it.chunk().data[start..end] == *stripe[it.holder().index()])
-        });
-        if !fits {
-            return None;
-        }
+    let (mut hashes, fits) = (Vec::new(), Cell::new(true));
+    data.code(data.stripes().iter().take_while(|_| fits.get()), |span, stripe| {
+        hashes.extend(page_hashes(&layout, &Vec::from_iter(others.iter().map(|at| stripe[*at]))));
+        fits.set(
+            known.iter().all(|it| it.chunk().data[span.clone()] == *stripe[it.holder().index()]),
+        );
+    });
+    if !fits.get() {
+        return None;
     }
     for (at, pages) in others.iter().zip(trees_over(&hashes, others.len())) {
         leaves[*at] = Some(layout.chunk_leaf(&pages.root()));
@@ -171,16 +212,11 @@ pub(crate) fn codeword_rows(layout: &Layout, root: &Digest, data: &[u8]) -> Vec<
 
 /// The tree whose root is a header's `root`, over any n chunks of the layout's size.
 pub fn chunk_tree(layout: &Layout, chunks: &[&[u8]]) -> Tree {
-    tree_above(layout, &page_trees(layout, chunks))
+    tree_above(layout, &trees_over(&page_hashes(layout, chunks), chunks.len()))
 }
 
 fn tree_above(layout: &Layout, page_trees: &[Tree]) -> Tree {
     Tree::new(page_trees.iter().map(|pages| layout.chunk_leaf(&pages.root())).collect())
-}
-
-/// The tree over the pages of each of `chunks`.
-fn page_trees(layout: &Layout, chunks: &[&[u8]]) -> Vec<Tree> {
-    trees_over(&page_hashes(layout, chunks), chunks.len())
 }
 
 /// The hashes of the first page of each of `chunks`, then those of the second, and so on. They have one size.

@@ -18,16 +18,31 @@ const LEAST_STRIPE_WIDTH: usize = 2 << 10;
 
 const SUPPORTED: &str = "the code supports every committee size and any whole number of groups";
 
-/// Gives `take` the n − k parity chunks of `data`, which is k chunks of `size` bytes.
-pub(crate) fn parity<'a, T>(
-    Thresholds { n, k, .. }: Thresholds,
-    size: usize,
-    data: impl Iterator<Item = &'a [u8]>,
-    take: impl FnOnce(Vec<&[u8]>) -> T,
-) -> T {
-    let mut encoder = Encoder::new(k, n - k, size).expect(SUPPORTED);
-    data.for_each(|chunk| encoder.add_original_shard(chunk).expect(SUPPORTED));
-    take(encoder.encode().expect(SUPPORTED).recovery_iter().collect())
+/// Makes parity chunks, and keeps its memory from one time to the next.
+pub(crate) struct Coder {
+    thresholds: Thresholds,
+    encoder: Option<Encoder>,
+}
+
+impl Coder {
+    pub fn new(thresholds: Thresholds) -> Self {
+        Self { thresholds, encoder: None }
+    }
+
+    /// Gives `take` the n − k parity chunks of `data`, which is k chunks of `size` bytes.
+    pub fn parity<'a, T>(
+        &mut self,
+        size: usize,
+        data: impl Iterator<Item = &'a [u8]>,
+        take: impl FnOnce(Vec<&[u8]>) -> T,
+    ) -> T {
+        let Thresholds { n, k, .. } = self.thresholds;
+        self.encoder.iter_mut().for_each(|it| it.reset(k, n - k, size).expect(SUPPORTED));
+        let new = || Encoder::new(k, n - k, size).expect(SUPPORTED);
+        let encoder = self.encoder.get_or_insert_with(new);
+        data.for_each(|chunk| encoder.add_original_shard(chunk).expect(SUPPORTED));
+        take(encoder.encode().expect(SUPPORTED).recovery_iter().collect())
+    }
 }
 
 /// The k data chunks, joined, of the codeword through k of `held`, which has a place for each of the n

@@ -7,7 +7,7 @@
 //! A fingerprint is no hash. Once the points are known, it is easy to find bytes with any given one.
 //! It means something only for a page that is under the root.
 
-use crate::erasure::parity;
+use crate::erasure::Coder;
 use crate::field::{self, ELEMENT_BYTES, Element, Multiplier};
 use crate::layout::GROUP_BYTES;
 use crate::merkle::{self, Tree};
@@ -111,7 +111,7 @@ pub fn code_rows(thresholds: Thresholds, mut rows: Vec<Row>) -> Vec<Row> {
     };
     let data: Vec<_> = rows.iter().map(to_groups).collect();
     let size = row_bytes.next_multiple_of(GROUP_BYTES);
-    parity(thresholds, size, data.iter().map(Vec::as_slice), |coded| {
+    Coder::new(thresholds).parity(size, data.iter().map(Vec::as_slice), |coded| {
         for groups in coded {
             let elements = groups.as_chunks().0.iter().flat_map(field::elements);
             rows.push(elements.flat_map(Element::to_le_bytes).take(row_bytes).collect());

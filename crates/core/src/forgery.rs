@@ -37,7 +37,8 @@ impl Liar {
         let mut batch = Batch::of([FORGED]).unwrap().bytes().to_vec();
         batch.resize(thresholds.k * 64, 0);
         let encoding = Encoding::of(thresholds, &batch);
-        let mut chunks: Vec<_> = (0..N).map(|chunk| encoding.data(chunk).to_vec()).collect();
+        let mut chunks: Vec<_> =
+            (0..N as u16).map(|it| encoding.chunk(ValidatorId(it)).data.to_vec()).collect();
         // Errors in the last two elements, within the subfield. Whatever k chunks decode to then
         // differs from the forged page by a polynomial of degree 1, whose root is in the subfield.
         for chunk in &mut chunks[thresholds.f..] {

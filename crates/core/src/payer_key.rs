@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::fixed;
 use crate::{
     Account, Batch, BatchContext, Commitment, Counting, Digest, KeyNumber, PayerHeader, PayerPart,
-    PayerPublicKey, Signature, SignedBatch, Term, Timestamp, TopicIndex,
+    PayerPublicKey, Signature, SignedBatch, Term, Thresholds, Timestamp, TopicIndex,
 };
 
 /// A batch of this size is indexed on a second thread while it is coded. That saves several times what it takes to start one.
@@ -63,6 +63,34 @@ impl Placement {
     }
 }
 
+/// A batch with the roots that its payer signs. They take nearly all the time of signing, and are
+/// the same wherever in the chain the batch goes.
+#[derive(Clone, Debug)]
+pub struct CodedBatch {
+    batch: Batch,
+    commitment: Commitment,
+    topics: Digest,
+}
+
+impl CodedBatch {
+    /// Codes and indexes `batch`.
+    pub fn of(thresholds: Thresholds, batch: Batch) -> Self {
+        let topics = || TopicIndex::signed(&batch).root();
+        let (commitment, topics) = thread::scope(|scope| {
+            let is_large = batch.bytes().len() >= TWO_THREADS_FROM_BYTES;
+            let other = is_large.then(|| thread::Builder::new().spawn_scoped(scope, topics));
+            let commitment = Commitment::of(thresholds, batch.bytes());
+            (commitment, other.and_then(|it| it.ok()?.join().ok()).unwrap_or_else(topics))
+        });
+        Self { batch, commitment, topics }
+    }
+
+    /// Its transactions.
+    pub fn batch(&self) -> &Batch {
+        &self.batch
+    }
+}
+
 /// A payer's key that a cluster is known to list.
 #[derive(Clone)]
 pub struct PayerSigner {
@@ -97,15 +125,18 @@ impl PayerSigner {
 
     /// Codes and signs `batch`, in the format of the cluster's protocol.
     pub fn sign(&self, counting: &Counting, placement: Placement, batch: &Batch) -> SignedBatch {
+        self.sign_coded(counting, placement, &CodedBatch::of(counting.thresholds, batch.clone()))
+    }
+
+    /// The same for a batch that is coded for the cluster's number of seats already.
+    pub fn sign_coded(
+        &self,
+        counting: &Counting,
+        placement: Placement,
+        &CodedBatch { ref batch, commitment, topics }: &CodedBatch,
+    ) -> SignedBatch {
         let Placement { counter, previous, elapsed, timestamp, height } = placement;
         let context = BatchContext { timestamp, height, parties: counting.parties };
-        let topics = || TopicIndex::signed(batch).root();
-        let (commitment, topics) = thread::scope(|scope| {
-            let is_large = batch.bytes().len() >= TWO_THREADS_FROM_BYTES;
-            let other = is_large.then(|| thread::Builder::new().spawn_scoped(scope, topics));
-            let commitment = Commitment::of(counting.thresholds, batch.bytes());
-            (commitment, other.and_then(|it| it.ok()?.join().ok()).unwrap_or_else(topics))
-        });
         let part = PayerPart {
             account: self.account,
             term: Term { key: self.number, counter },
