@@ -1,5 +1,6 @@
 //! What the machine and its store tell each other.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,14 @@ impl Request {
         Self::new(
             Envelope::cancellation(self.envelope.key()).expect("it is the key of an envelope"),
         )
+    }
+
+    /// What is signed for it under this `number`, in a batch that `cancels_below` another.
+    pub(crate) fn envelope_at(&self, number: Number, cancels_below: Number) -> Cow<'_, Envelope> {
+        match number < cancels_below {
+            true => Cow::Owned(self.cancellation().envelope),
+            false => Cow::Borrowed(&self.envelope),
+        }
     }
 
     /// Whether its key, which has got this `verdict`, has paid another envelope.

@@ -39,7 +39,7 @@ pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, 
 pub use payer::{Config, Output, Payer, Role};
 pub use rules::{
     Admission, Age, Backlog, Change, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP,
-    Lists, Outbox, Pending, Postponed, Preceding, Predecessors, Reach, Retention, Stated,
-    retention_stated_by,
+    Lists, Outbox, Packed, Packing, Pending, Postponed, Preceding, Predecessors, Reach, Retention,
+    Stated, retention_stated_by,
 };
 pub use window::WINDOW;

@@ -16,8 +16,8 @@ use crate::policy::{
     idle_batch_at,
 };
 use crate::rules::{
-    Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Pending, Postponed, Predecessors, Reach,
-    Reader, Retention, RunningTime, Size, Stated, Writer, is_blank,
+    Admission, Backlog, Horizon, LONGEST_STEP, Outbox, Packed, Packing, Pending, Postponed,
+    Predecessors, Reach, Reader, Retention, RunningTime, Size, Stated, Writer, is_blank,
 };
 
 /// About what a folder takes for a key beside its batch.
@@ -75,6 +75,16 @@ pub enum Role {
     CutOff,
 }
 
+/// How far the driver is with the batch that it is to pack.
+#[derive(Clone, Default)]
+enum Handed {
+    #[default]
+    Nothing,
+    Wanted(Packing),
+    UnderWay,
+    Done(Packed),
+}
+
 /// One copy of an account's gateway. Times are durations since any fixed instant, and never fall.
 #[derive(Clone)]
 pub struct Payer {
@@ -85,6 +95,9 @@ pub struct Payer {
     polls: Polls,
     questions: Questions,
     resigning: Resigning,
+    /// A batch that takes this much [work](Packing::work) is packed by the driver.
+    hands_over_from: usize,
+    handed: Handed,
     /// When it last put resting payments behind all others. They wait for a batch only since then.
     woken_at: Duration,
     deadline: Option<Duration>,
@@ -134,6 +147,8 @@ impl Payer {
             polls: Polls::new(network.home()),
             questions: Questions::new(),
             resigning: Resigning::default(),
+            hands_over_from: usize::MAX,
+            handed: Handed::Nothing,
             woken_at: Duration::ZERO,
             network,
             deadline,
@@ -256,6 +271,27 @@ impl Payer {
         self.network.set_validators(validators);
         // Every stream names its batches by the former code.
         self.carriers.start_afresh(&mut self.network);
+    }
+
+    /// Makes it leave to the driver each batch that takes this much [`work`](Packing::work) or more.
+    pub fn hand_over_from(&mut self, work: usize) {
+        self.hands_over_from = work;
+    }
+
+    /// The batch that it needs packed next, once all output has been taken. It signs no other until
+    /// it has [the result](Self::handle_packed).
+    pub fn poll_packing(&mut self) -> Option<Packing> {
+        match std::mem::replace(&mut self.handed, Handed::UnderWay) {
+            Handed::Wanted(packing) => return Some(packing),
+            other => self.handed = other,
+        }
+        None
+    }
+
+    /// Takes the batch that it has wanted packed.
+    pub fn handle_packed(&mut self, now: Duration, packed: Packed) {
+        self.handle_timeout(now);
+        self.handed = Handed::Done(packed);
     }
 
     /// The digest that it needs signed next, if its signer has no secret.
@@ -651,28 +687,42 @@ impl Payer {
         }
         self.carry();
         let term = self.term();
+        let packed = match std::mem::take(&mut self.handed) {
+            Handed::Done(packed) => Some(packed),
+            other => {
+                self.handed = other;
+                None
+            }
+        };
         // A spare cuts a thief off at once, without reading what that has written.
         if (self.has_surveyed && self.writer.outranks(term)) || self.wants_takeover() {
             self.writer.take_over(term, self.network.random(self.now));
         } else if self.writer.may_sign()
             && self.can_pay()
-            && let Some(unsigned) = self.unsigned()
-            && let Some((bytes, count)) = self.carriers.choose(self.now, &self.network, &unsigned)
+            && let Some(packed) =
+                packed.filter(|it| self.writer.is_next(it)).or_else(|| self.pack())
         {
-            let first = self.writer.first_unsigned();
-            let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
-            let signing = self.writer.sign(
-                self.running_time(),
-                self.clock,
-                Size { bytes, count },
-                overdue.unwrap_or(0),
-            );
+            let signing = self.writer.sign(self.running_time(), self.clock, packed);
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         } else if self.owes_idle_time() {
             let signing = self.writer.sign_idle_time(self.running_time(), self.clock);
             self.to_store.extend(signing.map(|it| Output::Signed(Box::new(it))));
         }
         self.carry();
+    }
+
+    /// The next batch, if one is due and is so small that it has packed that itself.
+    fn pack(&mut self) -> Option<Packed> {
+        let unsigned = self.unsigned().filter(|_| matches!(self.handed, Handed::Nothing))?;
+        let (bytes, count) = self.carriers.choose(self.now, &self.network, &unsigned)?;
+        let first = self.writer.first_unsigned();
+        let overdue = self.deadline.map(|it| self.pending().overdue_until(first, self.now, it));
+        let packing = self.writer.select(Size { bytes, count }, overdue.unwrap_or(0))?;
+        if packing.work() < self.hands_over_from {
+            return Some(packing.pack());
+        }
+        self.handed = Handed::Wanted(packing);
+        None
     }
 
     /// It needs no timeout for that, since it polls twice a second while it is idle.

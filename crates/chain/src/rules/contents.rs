@@ -3,22 +3,17 @@
 //! Requests are kept in the clear, and sealed for each batch by the parties that it names. So a
 //! key is the same key under every view key, and nothing is sealed for a charter that has ended.
 
-use std::borrow::Cow;
 use std::sync::Arc;
-use std::thread;
 
 use tidelog_core::{
     Account, Batch, Effect, Envelope, Meaning, OrderProof, Parties, PartyLists, PayerView,
-    SealError, Sealed, Unreadable, ViewKeyring,
+    SealError, Sealed, Unreadable, ViewKeyring, in_parts,
 };
 
 use crate::data::{ContentHash, KeyHash, KeyRecord, Request, Verdict};
 
 /// To seal or open an envelope takes about as long as to do so with this many more bytes.
 const BYTES_FOR_KEYS: usize = 1000;
-/// A thread gets at least this much work, which takes several times as long as to start it.
-const BYTES_FOR_A_THREAD: usize = 300_000;
-const MOST_THREADS: usize = 8;
 
 /// One account's view of its batches.
 #[derive(Clone)]
@@ -39,6 +34,11 @@ impl Contents {
         if parties.is_empty() { envelope.bytes().len() } else { Sealed::most_bytes(envelope) }
     }
 
+    /// About as many bytes as take the same time to seal as these `envelopes` do.
+    pub fn work(envelopes: &[Envelope]) -> usize {
+        envelopes.iter().map(|it| it.bytes().len() + BYTES_FOR_KEYS).sum()
+    }
+
     /// The batch of `envelopes` for these `parties`, unless it [lacks](Self::lack) their key.
     ///
     /// A payment that they refuse was taken under an earlier one of the `lists`. It becomes a
@@ -47,15 +47,14 @@ impl Contents {
         &self,
         lists: &PartyLists,
         parties: &Parties,
-        envelopes: &[Cow<Envelope>],
+        envelopes: &[Envelope],
     ) -> Option<Batch> {
         if parties.is_empty() {
             return Batch::of(envelopes.iter().map(|it| it.bytes()));
         }
-        let seal = |envelopes: &[Cow<Envelope>]| {
+        let seal = |envelopes: &[Envelope]| {
             let mut view = self.view(parties);
-            let mut bytes =
-                Vec::with_capacity(envelopes.iter().map(|it| Sealed::most_bytes(it)).sum());
+            let mut bytes = Vec::with_capacity(envelopes.iter().map(Sealed::most_bytes).sum());
             let mut ranges = Vec::with_capacity(envelopes.len());
             for envelope in envelopes {
                 let start = bytes.len();
@@ -72,8 +71,8 @@ impl Contents {
             }
             Some((bytes, ranges))
         };
-        let bytes = envelopes.iter().map(|it| it.bytes().len()).sum();
-        let parts: Vec<_> = in_parts(envelopes, bytes, seal).into_iter().collect::<Option<_>>()?;
+        let parts = in_parts(envelopes, Self::work(envelopes), seal);
+        let parts: Vec<_> = parts.into_iter().collect::<Option<_>>()?;
         Batch::of(
             parts.iter().flat_map(|(bytes, ranges)| ranges.iter().map(|it| &bytes[it.clone()])),
         )
@@ -137,7 +136,8 @@ impl Contents {
             Vec::from_iter(transactions.iter().filter_map(|it| record(&mut view, *it)))
         };
         let transactions = Vec::from_iter(batch.transactions().zip(0..));
-        in_parts(&transactions, batch.bytes().len(), records).concat()
+        let work = batch.bytes().len() + transactions.len() * BYTES_FOR_KEYS;
+        in_parts(&transactions, work, records).concat()
     }
 
     fn view<'a>(&'a self, parties: &'a Parties) -> PayerView<'a> {
@@ -155,25 +155,4 @@ fn verdict(effect: Effect, content: ContentHash) -> Verdict {
         Effect::Cancels => Verdict::Cancelled,
         Effect::Expires => Verdict::Expired,
     }
-}
-
-/// The results of `work` on consecutive parts of `envelopes`, which have so many `bytes`. A large
-/// batch is shared among threads, since the gateway's one writer waits for it.
-fn in_parts<T: Sync, R: Send>(
-    envelopes: &[T],
-    bytes: usize,
-    work: impl Fn(&[T]) -> R + Sync,
-) -> Vec<R> {
-    let threads = (bytes + envelopes.len() * BYTES_FOR_KEYS) / BYTES_FOR_A_THREAD;
-    let length = envelopes.len().div_ceil(threads.clamp(1, MOST_THREADS));
-    let (mut parts, work) = (envelopes.chunks(length.max(1)), &work);
-    thread::scope(|scope| {
-        let first = parts.next();
-        let start = |part| (part, thread::Builder::new().spawn_scoped(scope, move || work(part)));
-        let others = Vec::from_iter(parts.map(start)).into_iter();
-        let others = others.map(|(part, thread)| {
-            thread.ok().and_then(|it| it.join().ok()).unwrap_or_else(|| work(part))
-        });
-        first.map(work).into_iter().chain(others).collect()
-    })
 }

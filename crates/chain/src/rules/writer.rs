@@ -11,20 +11,20 @@
 //! pending, and **rests** until it is put behind all others. A key that is cancelled while an unanswered
 //! batch pays it **recalls** that batch, and nothing is signed until the batch has counted or is dead.
 
-use std::borrow::Cow;
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Batch, Commitment, CountedBatch, Counting, Digest, Envelope, MAX_BATCH_BYTES, Parties,
+    Batch, CodedBatch, Commitment, CountedBatch, Counting, Digest, MAX_BATCH_BYTES, Parties,
     PayerSigner, Placement, SealError, Signature, SignedBatch, Slot, Term, Thresholds, Timestamp,
     Verifier, ViewKeyring,
 };
 
 use super::contents::Contents;
 use super::lists::Predecessors;
+use super::packing::{Packed, Packing, Selection, Size};
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
 use crate::data::{Link, Number, Request, Signing, Tip, is_takeover};
@@ -49,13 +49,6 @@ pub enum Admission {
     Pending(Number),
     /// The index was not asked at the machine's tip, or the folder is empty and has not read the chain yet.
     Unchecked,
-}
-
-/// The most that a batch should hold. One key is taken in any case.
-#[derive(Clone, Copy, Debug)]
-pub struct Size {
-    pub bytes: usize,
-    pub count: usize,
 }
 
 /// A batch that this copy has signed, and that may still count.
@@ -136,14 +129,16 @@ impl Writer {
         }
         let named = header.part.context.map_or(0, |it| it.parties);
         let parties = self.cluster.party_lists().changed_in(named);
-        let batch = parties.and_then(|it| self.batch_of(it, numbers.clone(), cancels_below));
+        let selection = Selection { numbers, cancels_below };
+        let (lists, envelopes) = (self.cluster.party_lists(), selection.envelopes(&self.pending));
+        let batch = parties.and_then(|it| self.contents.batch(lists, it, &envelopes));
         let Some(batch) = batch else { return };
         let signed = SignedBatch { header, bytes: batch.bytes().clone() };
         // It may have counted under an earlier charter, which had its key and its number of seats.
         let is_code = |it: &Thresholds| Commitment::of(*it, batch.bytes()) == header.commitment();
         let code = self.cluster.sizes().all().find(is_code);
         if let Some(code) = code {
-            self.remember(running, signed, batch, code, numbers, cancels_below);
+            self.remember(running, signed, batch, code, selection);
         }
     }
 
@@ -340,14 +335,9 @@ impl Writer {
             && self.unanswered.back().is_none_or(|it| !is_blank(&it.signed))
     }
 
-    /// Signs the oldest keys that no unanswered batch has, as cancellations if they are below `cancels_below`.
-    pub fn sign(
-        &mut self,
-        running: Duration,
-        clock: Timestamp,
-        size: Size,
-        cancels_below: Number,
-    ) -> Option<Signing> {
+    /// Selects the oldest keys that no unanswered batch has, as cancellations if they are below
+    /// `cancels_below`.
+    pub fn select(&self, size: Size, cancels_below: Number) -> Option<Packing> {
         if !self.may_sign() {
             return None;
         }
@@ -356,14 +346,34 @@ impl Writer {
         let (mut bytes, mut page_bytes, most_bytes) = (0, 0, size.bytes.min(MAX_BATCH_BYTES));
         let fitting = keys.take(size.count.max(1)).take_while(|(number, request)| {
             let length =
-                Contents::most_bytes(self.parties(), &envelope(*number, request, cancels_below));
+                Contents::most_bytes(self.parties(), &request.envelope_at(*number, cancels_below));
             bytes += Batch::LENGTH_BYTES + length;
             page_bytes += GRPC_ENTRY_BYTES + length;
             *number == first || (bytes <= most_bytes && page_bytes <= GRPC_PAGE_BYTES)
         });
         let numbers = first..fitting.last()?.0 + 1;
+        let selection = Selection { numbers, cancels_below };
+        Some(Packing::new(&self.cluster, &self.contents, &self.pending, selection, size))
+    }
+
+    /// Whether the first key of a batch is still the next to be signed.
+    pub fn is_next(&self, packed: &Packed) -> bool {
+        let next = self.pending.within(self.first_unsigned()..Number::MAX).next();
+        next.is_some_and(|(number, _)| number == packed.selection.numbers.start)
+    }
+
+    /// Signs a batch that [is next](Self::is_next). It is packed again if its keys or the charter
+    /// have changed meanwhile, and at once, so that no run of changes holds it up.
+    pub fn sign(&mut self, running: Duration, clock: Timestamp, packed: Packed) -> Option<Signing> {
+        if !self.may_sign() || !self.is_next(&packed) {
+            return None;
+        }
+        let Packed { selection, batch, .. } = match packed.holds(&self.cluster, &self.pending) {
+            true => packed,
+            false => self.select(packed.size, packed.selection.cancels_below)?.pack(),
+        };
         let since = self.unanswered.back().map_or(self.tip_at, |last| last.signed_at);
-        self.append(since..running, clock, numbers, cancels_below)
+        self.append(since..running, clock, selection, &batch?)
     }
 
     /// Since when it has been the writer with nothing to do, as far as the chain does not tell that.
@@ -376,7 +386,9 @@ impl Writer {
     /// Signs an empty batch, which tells other copies for how long it has been idle (rule T6).
     pub fn sign_idle_time(&mut self, running: Duration, clock: Timestamp) -> Option<Signing> {
         let next = self.pending.next_number();
-        self.append(self.idle_since()?..running, clock, next..next, 0)
+        let selection = Selection { numbers: next..next, cancels_below: 0 };
+        let batch = CodedBatch::of(self.cluster.thresholds(), Batch::default());
+        self.append(self.idle_since()?..running, clock, selection, &batch)
     }
 
     /// Signs the next batch. `span` is the running time that it accounts for, and ends now.
@@ -384,18 +396,23 @@ impl Writer {
         &mut self,
         span: Range<Duration>,
         clock: Timestamp,
-        numbers: Range<Number>,
-        cancels_below: Number,
+        selection: Selection,
+        batch: &CodedBatch,
     ) -> Option<Signing> {
         let (counter, previous) = (self.tip?.term?.counter, self.end()?);
         let height = self.tip?.height? + self.unanswered.len() as u64 + 1;
         let elapsed = span.end.saturating_sub(span.start).as_millis() as u64;
-        let batch = self.batch_of(self.parties(), numbers.clone(), cancels_below)?;
         let placement = Placement { counter, previous, elapsed, timestamp: clock, height };
-        let signed = self.signer.sign(&Counting::of(&*self.cluster), placement, &batch);
-        let signing = Signing { header: signed.header, numbers: numbers.clone(), cancels_below };
-        self.remember(span.end, signed, batch, self.cluster.thresholds(), numbers, cancels_below);
-        Some(signing)
+        let signed = self.signer.sign_coded(&Counting::of(&*self.cluster), placement, batch);
+        let (header, Selection { numbers, cancels_below }) = (signed.header, selection.clone());
+        self.remember(
+            span.end,
+            signed,
+            batch.batch().clone(),
+            self.cluster.thresholds(),
+            selection,
+        );
+        Some(Signing { header, numbers, cancels_below })
     }
 
     /// Signs a takeover above the proven `term`, unless one is unanswered.
@@ -465,25 +482,13 @@ impl Writer {
         self.unanswered.back().map(|last| last.after).or(self.tip.map(|tip| tip.hash))
     }
 
-    fn batch_of(
-        &self,
-        parties: &Parties,
-        numbers: Range<Number>,
-        cancels_below: Number,
-    ) -> Option<Batch> {
-        let keys = self.pending.within(numbers);
-        let envelopes = keys.map(|(number, it)| envelope(number, it, cancels_below));
-        self.contents.batch(self.cluster.party_lists(), parties, &Vec::from_iter(envelopes))
-    }
-
     fn remember(
         &mut self,
         signed_at: Duration,
         signed: SignedBatch,
         batch: Batch,
         code: Thresholds,
-        numbers: Range<Number>,
-        cancels_below: Number,
+        Selection { numbers, cancels_below }: Selection,
     ) {
         let (counting, header) =
             (Counting { thresholds: code, ..Counting::of(&*self.cluster) }, signed.header);
@@ -506,11 +511,4 @@ impl Writer {
 /// Whether a device has yet to sign `batch`, so that it cannot be sent.
 pub fn is_blank(batch: &SignedBatch) -> bool {
     batch.header.part.signature == Signature::BLANK
-}
-
-fn envelope(number: Number, request: &Request, cancels_below: Number) -> Cow<'_, Envelope> {
-    if number >= cancels_below {
-        return Cow::Borrowed(request.envelope());
-    }
-    Cow::Owned(request.cancellation().envelope().clone())
 }

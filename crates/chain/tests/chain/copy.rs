@@ -11,6 +11,7 @@ use tidelog_core::{
 
 use crate::device::Device;
 use crate::log::{CLUSTER, Log, counting, secret, signer};
+use crate::packing::Packer;
 use crate::parties::PAYERS_KEYS;
 
 pub const KEEP: Duration = Duration::from_secs(60);
@@ -66,6 +67,8 @@ pub struct Copy {
     pub clock: Timestamp,
     /// What signs, unless its signer has the secret.
     pub device: Option<Device>,
+    /// What packs its batches, unless it does that itself.
+    pub packer: Option<Packer>,
     tip: Option<Tip>,
     signings: Vec<Signing>,
 }
@@ -86,6 +89,7 @@ impl Copy {
             downloads,
             clock,
             device: None,
+            packer: None,
             tip,
             signings,
         }
@@ -103,8 +107,12 @@ impl Copy {
         secret(self.config.signer.number().0 as u8)
     }
 
-    /// Lets its device work, if it has one.
+    /// Lets its packer and its device work, if it has them.
     pub fn serve_signatures(&mut self, now: Duration) {
+        while let Some(packed) = self.packer.as_mut().and_then(|it| it.work(now, &mut self.payer)) {
+            self.payer.handle_packed(now, packed);
+            self.drain();
+        }
         while let Some(device) = &mut self.device
             && let Some(digest) = device.work(now, self.payer.wanted_signature())
         {
@@ -144,6 +152,7 @@ impl Copy {
             Payer::new(now, self.config.clone(), self.tip.map(|tip| (tip, reach)), backlog);
         (self.streams, self.questions) = Default::default();
         self.device = self.device.as_ref().map(|it| Device::taking(it.delay));
+        self.packer = self.packer.as_ref().map(|it| Packer::of(&mut self.payer, it.delay));
         self.drain();
     }
 

@@ -7,6 +7,7 @@ mod cut_over;
 mod deadlines;
 mod device;
 mod log;
+mod packing;
 mod parties;
 mod reading;
 mod retention;

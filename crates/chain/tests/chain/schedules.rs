@@ -1,7 +1,8 @@
 //! Random schedules. Copies are forked, restarted and emptied at any step, while validators shuffle,
 //! replay, withhold and lie. In some schedules, payments have deadlines, keys are cancelled, and
 //! blocks are checked or not. In others, a thief signs false times, or charters list parties and
-//! rotate view keys, or slow devices sign. `SEEDS=20000` tries more of them.
+//! rotate view keys, or slow devices sign, or other threads pack the batches. `SEEDS=20000` tries
+//! more of them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -16,6 +17,7 @@ use tidelog_core::{
 use crate::copy::{Copy, KEEP, config, today};
 use crate::device::Device;
 use crate::log::{Fate, counting, signer};
+use crate::packing::Packer;
 use crate::parties::LAST_EPOCH;
 use crate::world::{World, seconds};
 
@@ -36,6 +38,7 @@ struct Schedule {
     has_thief: bool,
     has_parties: bool,
     has_devices: bool,
+    has_packers: bool,
 }
 
 /// How often each thing has happened.
@@ -224,6 +227,10 @@ impl Schedule {
             let delay = Duration::from_millis(self.random.random_range(0..400));
             copy.move_key_to(self.world.now, Device::taking(delay));
         }
+        if self.has_packers {
+            let delay = Duration::from_millis(self.random.random_range(0..400));
+            copy.packer = Some(Packer::of(&mut copy.payer, delay));
+        }
         copy
     }
 
@@ -301,7 +308,9 @@ impl Schedule {
 }
 
 fn run_all(is_alone: bool, has_deadlines: bool, has_thief: bool) {
-    for extras in [(false, false), (true, false), (true, true)] {
+    for extras in
+        [(false, false, false), (true, false, false), (true, true, false), (true, false, true)]
+    {
         run_all_with(is_alone, has_deadlines, has_thief, extras);
     }
 }
@@ -310,12 +319,12 @@ fn run_all_with(
     is_alone: bool,
     has_deadlines: bool,
     has_thief: bool,
-    (has_parties, has_devices): (bool, bool),
+    extras @ (has_parties, has_devices, has_packers): (bool, bool, bool),
 ) {
     let seeds = std::env::var("SEEDS").map_or(100, |it| it.parse().unwrap());
     let mut counts = Counts::default();
     for seed in 0..seeds {
-        println!("seed {seed}, with parties: {has_parties}, with devices: {has_devices}");
+        println!("seed {seed}, with parties, devices and packers: {extras:?}");
         let (random, world) = (ChaCha8Rng::seed_from_u64(seed), World::new());
         let (copies, snapshots, seen, keys, signing_key) = Default::default();
         let mut schedule = Schedule {
@@ -331,6 +340,7 @@ fn run_all_with(
             has_thief,
             has_parties,
             has_devices,
+            has_packers,
         };
         schedule.add_copy();
         (0..STEPS).for_each(|_| schedule.step());

@@ -9,6 +9,7 @@ mod calls;
 mod exposure;
 mod merging;
 mod messages;
+mod packer;
 mod rounds;
 mod sequence;
 mod session;

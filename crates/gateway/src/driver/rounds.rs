@@ -1,5 +1,6 @@
 //! The rounds whose writes are on their way to the disk. What a round shows to anybody waits here until its writes
-//! are made, and those of all rounds before it. The machine goes on meanwhile.
+//! are made, and those of all rounds before it. The machine goes on meanwhile, and all that it does while the disk
+//! is busy makes one round, with one sync of each file.
 
 use std::collections::VecDeque;
 use std::future::pending;
@@ -13,13 +14,14 @@ use super::waiting::Waiting;
 use crate::Error;
 use crate::folder::Writes;
 
-/// With more, a slow disk would have a long queue of small rounds, where few large ones need fewer syncs.
-const MOST_ROUNDS: usize = 8;
+/// One is being written, and the next is ready for the disk. More would only add syncs.
+const MOST_ROUNDS: usize = 2;
 
 /// Hands a result to its caller.
 pub type Release = Box<dyn FnOnce() + Send>;
 
 /// All that a round does beyond the process's memory and its folder.
+#[derive(Default)]
 pub struct Effects {
     pub actions: Vec<Action>,
     pub settled: Waiting,

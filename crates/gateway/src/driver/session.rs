@@ -18,6 +18,7 @@ use super::calls::{Calls, News};
 use super::exposure::Exposure;
 use super::merging::MergeThread;
 use super::messages::{Condition, Fit, Known, Message, Offered, State, Vetting, wall_clock};
+use super::packer::Packer;
 use super::rounds::{Effects, Release, Rounds};
 use super::sequence::Sequence;
 use super::signatures::Signatures;
@@ -32,6 +33,11 @@ use crate::{Error, Refusal, request};
 
 /// How often it does what no event asks for.
 const TICK: Duration = Duration::from_millis(250);
+/// How long a round goes on while the disk has no room for it. Nothing that it decides can leave, so
+/// it then takes no more input, and a disk that hangs piles up neither requests nor actions.
+const LONGEST_ROUND: Duration = Duration::from_millis(200);
+/// A batch that takes less work is packed in about a millisecond, which is not worth another thread.
+const HANDED_OVER_FROM_BYTES: usize = 300_000;
 
 /// All that a session is made from.
 pub struct Setup {
@@ -59,6 +65,7 @@ pub struct Session {
     denial: watch::Receiver<Option<Refusal>>,
     calls: Calls,
     exposure: Exposure,
+    packer: Packer,
     signatures: Signatures,
     queue: Queue,
     waiting: Waiting,
@@ -85,8 +92,12 @@ pub struct Session {
     ticked_at: Duration,
     caught_up_at: Duration,
     counted_hedges: u64,
-    /// What this round tells callers, once it is committed.
-    releases: Vec<Release>,
+    /// What this round does once it is committed.
+    effects: Effects,
+    /// Since when this round has waited for room among the others, if it has.
+    held_since: Option<Duration>,
+    /// Whether the folder has got links since it last made room.
+    has_linked: bool,
     has_shown_pending: bool,
 }
 
@@ -127,6 +138,7 @@ impl Session {
             payer: {
                 let mut payer = Payer::new(now, config, history, backlog);
                 payer.handle_wall_clock(wall_clock());
+                payer.hand_over_from(HANDED_OVER_FROM_BYTES);
                 if !known.charter().terms().protocol.has_timestamps() {
                     payer.only_read();
                 }
@@ -137,6 +149,7 @@ impl Session {
             denial: setup.denial.clone(),
             calls: Calls::new(chains.clone(), uploads, runtime.clone()),
             exposure,
+            packer: Packer::start()?,
             signatures: Signatures::new(setup.key.clone()),
             waiting: Waiting::default(),
             rounds: Rounds::default(),
@@ -149,7 +162,9 @@ impl Session {
             ticked_at: now,
             caught_up_at: now,
             counted_hedges: 0,
-            releases: Vec::new(),
+            effects: Effects::default(),
+            held_since: None,
+            has_linked: true,
             has_shown_pending: false,
         })
     }
@@ -165,9 +180,11 @@ impl Session {
         report: &watch::Sender<Condition>,
     ) -> Result<(), Error> {
         self.exposure.follow(self.parties, self.payer.pending());
-        self.end_round(true)?;
+        self.advance()?;
+        self.end_round()?;
         loop {
             if !self.wait_for_work(inbox, report).await? {
+                self.end_round()?;
                 while !self.rounds.is_empty() {
                     let effects = self.rounds.next().await?;
                     self.apply(effects, report);
@@ -181,24 +198,37 @@ impl Session {
             for (id, news) in Vec::from_iter(self.calls.waiting()) {
                 self.hear(id, news);
             }
-            self.end_round(false)?;
+            self.advance()?;
+            if self.rounds.is_full() {
+                self.held_since.get_or_insert(self.now());
+            } else {
+                self.end_round()?;
+            }
         }
     }
 
-    /// Lets rounds take effect until there is room for another, and a reason. False if there are no more callers.
+    /// Lets rounds take effect until there is a reason to go on. False if there are no more callers.
     async fn wait_for_work(
         &mut self,
         inbox: &mut mpsc::Receiver<Message>,
         report: &watch::Sender<Condition>,
     ) -> Result<bool, Error> {
-        let due = self.payer.poll_timeout().into_iter().fold(self.ticked_at + TICK, Duration::min);
+        let end = self.held_since.map_or(self.ticked_at + TICK, |at| at + LONGEST_ROUND);
+        let due = self.payer.poll_timeout().into_iter().fold(end, Duration::min);
         loop {
-            let (pause, has_room) = (due.saturating_sub(self.now()), !self.rounds.is_full());
+            let now = self.now();
+            let (pause, has_room) =
+                (due.saturating_sub(now), self.held_since.is_none() || now < end);
             tokio::select! {
                 biased;
                 effects = self.rounds.next(), if self.rounds.is_worth_waking_for() => {
                     self.apply(effects?, report);
-                    continue;
+                    if self.held_since.is_none() {
+                        continue;
+                    }
+                }
+                packed = self.packer.next(), if has_room => {
+                    self.payer.handle_packed(self.now(), packed?);
                 }
                 (digest, signature) = self.signatures.next(), if has_room => {
                     self.payer.handle_signature(self.now(), digest, signature);
@@ -309,7 +339,7 @@ impl Session {
                 Box::new(|| drop(reply.send(Ok(()))))
             }
         };
-        self.releases.push(release);
+        self.effects.releases.push(release);
         Ok(())
     }
 
@@ -322,6 +352,7 @@ impl Session {
     ) -> Result<Result<Offered, Refusal>, Error> {
         let (now, needed) = (self.now(), requests.iter().map(room_for).sum());
         if self.folder.spare_bytes() < needed && !self.folder.usage().is_full {
+            self.folder.commit(self.payer.running_time(), self.payer.pending())?;
             self.make_room(now, needed)?;
         }
         let (state, spare) = (self.state(), self.folder.spare_bytes());
@@ -340,12 +371,15 @@ impl Session {
             (Vec::with_capacity(requests.len()), Vec::new(), 0, 0);
         let charter = self.client.cluster().signers().clone();
         sequence.iter().for_each(|it| it.forget_settled(self.payer.pending()));
+        let may_be_known = self.folder.may_have(&Vec::from_iter(requests.iter().map(Request::key)));
         for (place, request) in requests.iter().enumerate() {
             if request.envelope().is_cancellation() {
                 self.payer.handle_cancellation(now, request.key());
             }
             if self.payer.pending().number_of(request.key()).is_none() {
-                let answer = match (self.look_up(request.key())?, &obstacle) {
+                let known =
+                    if may_be_known[place] { self.look_up(request.key())? } else { Ok(None) };
+                let answer = match (known, &obstacle) {
                     (Ok(None), _) if sequence.as_ref().is_some_and(Sequence::is_stopped) => {
                         Some(Err(Refusal::Skipped))
                     }
@@ -439,14 +473,14 @@ impl Session {
         }
     }
 
-    /// Queues what the machine has to store, and behind that what it has to do.
-    fn end_round(&mut self, is_first: bool) -> Result<(), Error> {
+    /// Adds to this round what the machine has to store and to do.
+    fn advance(&mut self) -> Result<(), Error> {
         self.follow_import();
         let (now, were_pending) = (self.now(), self.payer.pending().len());
         self.payer.handle_timeout(now);
         self.payer.handle_waste(self.folder.is_wasteful(self.payer.pending()));
         let running = self.payer.running_time();
-        let (mut actions, mut records, mut links_are_own) = (Vec::new(), Vec::new(), None);
+        let (mut records, mut links_are_own) = (Vec::new(), None);
         let mut postponed = BTreeMap::new();
         let clock = wall_clock();
         self.payer.handle_wall_clock(clock);
@@ -475,26 +509,31 @@ impl Session {
                     self.exposure.note_postponed(key.from, key.to);
                     self.folder.take_again(*key);
                 }
-                Output::Act(action) => actions.push(action),
+                Output::Act(action) => self.effects.actions.push(action),
             }
         }
+        self.payer.poll_packing().into_iter().for_each(|it| self.packer.begin(it));
         self.signatures.want(self.payer.wanted_signature());
         self.waiting.renumber(&postponed);
         self.queue.observe(now, &self.load());
-        self.folder.commit(running, self.payer.pending())?;
+        self.has_linked |= links_are_own.is_some();
+        // Keys can also be withdrawn with no new link.
+        if links_are_own.is_some() || self.payer.pending().len() < were_pending {
+            let own = (links_are_own == Some(true)).then_some(records);
+            let settled = self.waiting.settle(self.payer.pending(), &self.folder, own)?;
+            self.effects.settled.append(settled);
+        }
+        Ok(())
+    }
+
+    /// Queues what this round has to store, and behind that what it has to do.
+    fn end_round(&mut self) -> Result<(), Error> {
+        let now = self.now();
+        self.folder.commit(self.payer.running_time(), self.payer.pending())?;
         if std::mem::take(&mut self.has_shown_pending) {
             self.folder.sync_pending();
         }
-        let mut settled = Waiting::default();
-        // Keys can also be withdrawn with no new link.
-        if links_are_own.is_some() || self.payer.pending().len() < were_pending {
-            settled = self.waiting.settle(
-                self.payer.pending(),
-                &self.folder,
-                (links_are_own == Some(true)).then_some(records),
-            )?;
-        }
-        if is_first || links_are_own.is_some() {
+        if std::mem::take(&mut self.has_linked) {
             self.make_room(now, 0)?;
         }
         if self.payer.role() != Role::Starting && self.payer.slots_behind() == 0 {
@@ -506,8 +545,9 @@ impl Session {
         if now >= self.ticked_at + TICK {
             self.tick(now)?;
         }
-        let (releases, state) = (std::mem::take(&mut self.releases), self.state());
-        self.rounds.push(self.folder.take_writes(), Effects { actions, settled, releases, state });
+        let effects = Effects { state: self.state(), ..std::mem::take(&mut self.effects) };
+        self.rounds.push(self.folder.take_writes(), effects);
+        self.held_since = None;
         Ok(())
     }
 

@@ -87,6 +87,11 @@ impl Waiting {
         Ok(Self(self.0.extract_if(.., |it| it.open.is_empty()).collect()))
     }
 
+    /// Adds groups that were settled later.
+    pub fn append(&mut self, mut later: Self) {
+        self.0.append(&mut later.0);
+    }
+
     /// Wakes the groups that [`settle`](Self::settle) has taken out.
     pub fn answer(mut self) {
         self.0.drain(..).for_each(|group| drop(group.reply.send(group.settled)));

@@ -19,7 +19,7 @@ use tidelog_chain::KeyHash;
 const GROUP_BUCKETS: usize = 16;
 /// So many prints are compared at once. One group in 8,000 has more.
 const WINDOW: usize = 32;
-/// So many filters are searched side by side.
+/// So many searches are made side by side.
 const AT_ONCE: usize = 32;
 
 pub struct Filter {
@@ -60,28 +60,40 @@ impl Filter {
     }
 
     /// Whether one of some `filters` may have `key`, which is rare if none has it.
+    pub fn may_any_have<'a>(filters: impl Iterator<Item = &'a Self>, key: KeyHash) -> bool {
+        let mut may_have = false;
+        Self::search(filters.map(|it| (it, key)), |_| may_have = true);
+        may_have
+    }
+
+    /// Calls `found` with the place of each of `searches` whose filter may have its key.
     ///
-    /// Nearly all its time goes to cache misses. So each step is taken for many filters at once, in
+    /// Nearly all its time goes to cache misses. So each step is taken for many searches at once, in
     /// a loop so short that the processor overlaps them.
-    pub fn may_any_have<'a>(mut filters: impl Iterator<Item = &'a Self>, key: KeyHash) -> bool {
-        let (wanted, mut may_have) = (print(key), false);
-        loop {
-            let mut groups = [(&[][..], 0, 0); AT_ONCE];
+    pub fn search<'a>(
+        mut searches: impl Iterator<Item = (&'a Self, KeyHash)>,
+        mut found: impl FnMut(usize),
+    ) {
+        for first in (0..).step_by(AT_ONCE) {
+            let mut groups = [(&[][..], 0, 0, 0); AT_ONCE];
             let mut count = 0;
-            for (group, filter) in groups.iter_mut().zip(filters.by_ref()) {
+            for (group, (filter, key)) in groups.iter_mut().zip(searches.by_ref()) {
                 let entries = filter.entries_of(filter.bucket(key) / GROUP_BUCKETS);
-                (*group, count) = ((filter.prints(), entries.start, entries.end), count + 1);
+                (*group, count) =
+                    ((filter.prints(), entries.start, entries.end, print(key)), count + 1);
             }
             let ends =
-                groups[..count].iter().map(|(it, at, _)| it[*at][0] ^ it[at + WINDOW - 1][0]);
+                groups[..count].iter().map(|(it, at, ..)| it[*at][0] ^ it[at + WINDOW - 1][0]);
             std::hint::black_box(ends.fold(0, u8::wrapping_add));
-            for (prints, start, end) in &groups[..count] {
+            for (place, (prints, start, end, wanted)) in (first..).zip(&groups[..count]) {
                 let window = prints[*start..][..WINDOW].iter();
-                let matches = window.map(|it| u16::from(u16::from_le_bytes(*it) == wanted));
-                may_have |= (matches.sum::<u16>() > 0) | (end - start > WINDOW);
+                let matches = window.map(|it| u16::from(u16::from_le_bytes(*it) == *wanted));
+                if (matches.sum::<u16>() > 0) | (end - start > WINDOW) {
+                    found(place);
+                }
             }
             if count < AT_ONCE {
-                return may_have;
+                return;
             }
         }
     }
@@ -183,6 +195,14 @@ mod tests {
             let is_found = Filter::may_any_have(filters[..count].iter(), hash(key));
             assert_eq!(is_found, (key as usize) < count);
         }
+    }
+
+    #[test]
+    fn each_of_many_keys_is_found_in_its_place() {
+        let filter = filter_of(50, &mut Vec::from_iter((0..100).step_by(2).map(hash)));
+        let mut places = Vec::new();
+        Filter::search((0..100).map(|it| (&filter, hash(it))), |place| places.push(place));
+        assert_eq!(places, Vec::from_iter((0..100).step_by(2)));
     }
 
     fn filter_of(capacity: usize, keys: &mut [KeyHash]) -> Filter {

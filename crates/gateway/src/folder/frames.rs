@@ -5,6 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_core::codec;
@@ -233,7 +234,21 @@ impl Appender {
 
     /// The same for the bytes that `encode` gives for a path and an offset.
     pub fn push_with(&mut self, encode: impl FnOnce(&str, u64) -> Vec<u8>) -> u64 {
-        let (offset, bytes) = (self.size, encode(&self.path, self.size));
+        self.write(encode(&self.path, self.size).into())
+    }
+
+    /// The same as [`push`](Self::push) for a record that is only `bytes`, which are not copied.
+    pub fn push_bytes(&mut self, bytes: &Bytes) -> u64 {
+        let (length, mut sum) = (codec::encode(&bytes.len()), crc32fast::Hasher::new());
+        [&length, bytes].into_iter().for_each(|part| sum.update(part));
+        let head = head(&self.path, self.size, length.len() + bytes.len(), sum.finalize());
+        let offset = self.write([&head[..], &length].concat().into());
+        self.write(bytes.clone());
+        offset
+    }
+
+    fn write(&mut self, bytes: Bytes) -> u64 {
+        let offset = self.size;
         self.size += bytes.len() as u64;
         self.files.later(&self.path, move |disk, path| disk.write(path, offset, &bytes));
         offset

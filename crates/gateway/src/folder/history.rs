@@ -309,7 +309,7 @@ impl History {
         if self.ages.extend(&proof, date) {
             self.write_label();
         }
-        let batch_offset = if keys.is_empty() { 0 } else { self.batches.push(batch.bytes()) };
+        let batch_offset = if keys.is_empty() { 0 } else { self.batches.push_bytes(batch.bytes()) };
         let stored = StoredLink { proof, keys, batch_offset, end: self.end };
         let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");

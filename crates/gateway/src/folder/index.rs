@@ -141,6 +141,26 @@ impl Index {
         first.map(choose).transpose()
     }
 
+    /// For each of `keys`, whether it may have a record. That takes no disk, and far less time than
+    /// to [get](Self::get) them one by one, since the cache misses of many keys overlap.
+    pub fn may_have(&self, keys: &[KeyHash]) -> Vec<bool> {
+        let mut found = Vec::from_iter(keys.iter().map(|it| self.open.contains_key(it)));
+        for part in &self.parts {
+            match part {
+                Part::Table(_, table) => {
+                    found
+                        .iter_mut()
+                        .zip(keys)
+                        .for_each(|(found, it)| *found |= table.contains_key(it));
+                }
+                Part::Run(run) => {
+                    Filter::search(keys.iter().map(|it| (&run.filter, *it)), |at| found[at] = true);
+                }
+            }
+        }
+        found
+    }
+
     /// Adds a key of the open segment.
     pub fn insert(&mut self, key: KeyHash, record: Record) -> Result<(), Error> {
         let held = self.open.entry(key).or_insert(record);

@@ -279,6 +279,11 @@ impl Folder {
         self.history.as_ref().map_or(Ok(None), |it| it.index.get(key))
     }
 
+    /// For each of `keys`, whether [`get`](Self::get) may find it. That is rare if it does not.
+    pub fn may_have(&self, keys: &[KeyHash]) -> Vec<bool> {
+        self.history.as_ref().map_or_else(|| vec![false; keys.len()], |it| it.index.may_have(keys))
+    }
+
     /// As of the last [`make_room`](Self::make_room).
     pub fn usage(&self) -> Usage {
         self.usage

@@ -35,7 +35,9 @@ fn add(sum: &mut [u8], bytes: &[u8]) {
 
 /// The bytes of a record that is to lie at `offset` of `path`.
 pub fn encode(path: &str, offset: u64, record: &impl Serialize) -> Vec<u8> {
-    let mut bytes = codec::encode_behind(2 * HEAD_BYTES, record);
+    let mut bytes = Vec::with_capacity(2 * HEAD_BYTES + with_parity(codec::length(record)));
+    bytes.resize(2 * HEAD_BYTES, 0);
+    codec::append(&mut bytes, record);
     let (heads, body) = bytes.split_at_mut(2 * HEAD_BYTES);
     let (sum, parity) = (crc32fast::hash(body), parity_of(body));
     heads.copy_from_slice(&SALTS.map(|it| head(path, offset + it, body.len(), sum)).concat());

@@ -64,6 +64,7 @@ impl Filler {
     fn check(&self, keys: impl Iterator<Item = u32>) {
         for key in keys {
             let position = self.folder.get(hash(key)).unwrap().map(|it| it.position);
+            assert!(position.is_none() || self.folder.may_have(&[hash(key)]) == [true]);
             let found = position.map(|it| it.slot.0 as u32 + it.index);
             assert_eq!(found, (key < self.end()).then_some(key));
         }
