@@ -86,7 +86,7 @@ pub struct Args {
     #[arg(long, requires = "payer_key")]
     forget_earlier_keys: bool,
     /// The memory for payments that have no outcome yet
-    #[arg(long, default_value_t = 128, value_name = "MB")]
+    #[arg(long, default_value_t = 256, value_name = "MB")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     pending_mb: u32,
     /// The memory in which all reads together remember payments. Beyond it they get slower

@@ -1,7 +1,8 @@
 //! Takes the payments of one gRPC stream in, and answers its requests in their order.
 //!
 //! All requests that have arrived are accepted together, as one *group*, so that they share few
-//! rounds of the driver. While the gateway is busy, or too much is unanswered, the stream is not read.
+//! rounds of the driver. The next group is checked and hashed meanwhile. While the gateway is busy, or
+//! too much is unanswered, the stream is not read.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,11 +23,14 @@ use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, SharedProof, Wait};
 use crate::request::{self, Draft, REQUEST_BYTES, REQUEST_PAYMENTS};
 
-/// The payments of one stream that can wait for their answers.
-const UNANSWERED: u32 = 250_000;
+/// The payments of one stream that can wait for their answers. That is two seconds of the smallest
+/// usual payments on a link of 1 Gbps.
+const UNANSWERED: u32 = 500_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
+/// A payment counts as at least so many of those, since a tiny one grows when it is checked.
+const LEAST_PAYMENT_BYTES: usize = 64;
 /// The bytes with an audit log. A group then waits for a sync, so its size sets the stream's rate
 /// on a slow disk (journal/decisions/gateway/an-audit-log.md).
 const AUDITED_BYTES: usize = 4 << 20;
@@ -50,7 +54,7 @@ const AFTER_HANG_UP: Duration = Duration::from_secs(5);
 type Checked = Result<ContentHash, Box<Refusal>>;
 
 /// A request, with the charge that keeps the stream from being read further until it is accepted.
-type Request = (Bytes, Charge);
+type Request = (Drafted, Charge);
 
 /// A request whose payments have been checked.
 struct Drafted {
@@ -59,6 +63,8 @@ struct Drafted {
     payments: Vec<Checked>,
     /// One for each payment, or none without an audit log.
     subjects: Vec<Subject>,
+    /// What it counts for in a group.
+    bytes: usize,
 }
 
 impl Drafted {
@@ -94,8 +100,11 @@ pub fn respond_to(
         let (sender, requests) = mpsc::channel(GATHERED);
         // What has arrived before a bad request is still paid.
         let bytes = if takers_trail.is_recorded() { AUDITED_BYTES } else { GATHERED_BYTES };
-        let received = async { Ok(receive(body, bytes, sender).await) };
-        let taken = take(&taker, &takers_trail, sequence.as_ref(), requests, &groups);
+        let is_in_order = sequence.is_some();
+        let drafter =
+            Drafter { payments: &taker, trail: &takers_trail, is_in_order, has_refused: false };
+        let received = async { Ok(receive(body, drafter, 2 * bytes, sender).await) };
+        let taken = take(&taker, &takers_trail, sequence.as_ref(), bytes, requests, &groups);
         let hang_up = async {
             groups.closed().await;
             if takers_trail.is_recorded() {
@@ -141,69 +150,66 @@ impl From<Refusal> for Break {
     }
 }
 
-/// Reads requests, until the application closes its side. It pauses while `bytes` of them are not accepted.
-async fn receive(body: Body, bytes: usize, requests: mpsc::Sender<Request>) -> Result<(), Refusal> {
+/// Reads and checks requests, until the application closes its side. It pauses while `bytes` of them
+/// are not accepted.
+async fn receive(
+    body: Body,
+    mut drafter: Drafter<'_>,
+    bytes: usize,
+    requests: mpsc::Sender<Request>,
+) -> Result<(), Refusal> {
     // It is `unpaid` that bounds the messages, since that makes the stream wait and refuses nothing.
     let mut messages = Messages::new(body, Budget::new(usize::MAX), "applications".into());
     let unpaid = Budget::new(bytes);
     loop {
         drop(unpaid.charge(0).await);
         let Some(message) = messages.next(REQUEST_BYTES).await? else { return Ok(()) };
-        let charge = unpaid.overdraw(message.len());
-        let _ = requests.send((message, charge)).await;
+        let request = drafter.draft_all(message)?;
+        let charge = unpaid.overdraw(request.bytes);
+        let _ = requests.send((request, charge)).await;
     }
 }
 
-/// Accepts all requests that wait, again and again.
+/// Accepts the requests that wait, again and again, in groups of about `most_bytes`.
 async fn take(
     payments: &Payments,
     trail: &Trail,
     sequence: Option<&Sequence>,
+    most_bytes: usize,
     mut waiting: mpsc::Receiver<Request>,
     groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
 ) -> Result<(), Break> {
     let room = Arc::new(Semaphore::new(UNANSWERED as usize));
-    let mut drafter =
-        Drafter { payments, trail, is_in_order: sequence.is_some(), has_refused: false };
     while let Some(first) = waiting.recv().await.filter(|_| !groups.is_closed()) {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
-        let (began, mut bytes, mut bad_request) = (Instant::now(), 0, None);
+        let (began, mut bytes) = (Instant::now(), 0);
         while let Some((request, charge)) = next {
-            bytes += request.len();
-            let request = match drafter.draft_all(request) {
-                Ok(request) => request,
-                Err(why) => {
-                    bad_request = Some(why);
-                    break;
-                }
-            };
+            bytes += request.bytes;
             count += request.places();
             requests.push(request);
             charges.push(charge);
-            let has_room = requests.len() < GATHERED && count < REQUEST_PAYMENTS;
+            let has_room =
+                requests.len() < GATHERED && count < REQUEST_PAYMENTS && bytes < most_bytes;
             next = if has_room { waiting.try_recv().ok() } else { None };
         }
-        if !requests.is_empty() {
-            let attempt = trail.attempt(requests.iter_mut().flat_map(|it| it.subjects.drain(..)));
-            attempt.receive(requests.iter().flat_map(|it| &it.payments).map(Result::is_ok)).await?;
-            let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
-            let accept = async {
-                let room = room.clone().acquire_many_owned(count as u32).await;
-                let (mut accepted, proof) = (Vec::new(), SharedProof::default());
-                for left in (1..=count).rev().step_by(OFFERED) {
-                    let mut part = Vec::with_capacity(left.min(OFFERED));
-                    part.extend(drafts.by_ref().take(OFFERED));
-                    accepted.push(payments.accept(part, Wait::ForRoom, sequence, &proof).await?);
-                }
-                Ok::<_, Refusal>((room.expect("it stays open"), accepted))
-            };
-            let (room, accepted) =
-                timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
-            drop(drafts);
-            let requests = requests.into_iter().map(|request| request.payments).collect();
-            let _ = groups.send(Ok(Group { requests, attempt, accepted, room }));
-        }
-        bad_request.map_or(Ok(()), Err)?;
+        let attempt = trail.attempt(requests.iter_mut().flat_map(|it| it.subjects.drain(..)));
+        attempt.receive(requests.iter().flat_map(|it| &it.payments).map(Result::is_ok)).await?;
+        let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
+        let accept = async {
+            let room = room.clone().acquire_many_owned(count as u32).await;
+            let (mut accepted, proof) = (Vec::new(), SharedProof::default());
+            for left in (1..=count).rev().step_by(OFFERED) {
+                let mut part = Vec::with_capacity(left.min(OFFERED));
+                part.extend(drafts.by_ref().take(OFFERED));
+                accepted.push(payments.accept(part, Wait::ForRoom, sequence, &proof).await?);
+            }
+            Ok::<_, Refusal>((room.expect("it stays open"), accepted))
+        };
+        let (room, accepted) =
+            timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
+        drop(drafts);
+        let requests = requests.into_iter().map(|request| request.payments).collect();
+        let _ = groups.send(Ok(Group { requests, attempt, accepted, room }));
         drop(charges);
         if bytes < SMALL_GROUP_BYTES && count < GATHERED {
             sleep_until(began + GATHER_TIME).await;
@@ -227,7 +233,8 @@ struct Drafter<'a> {
 
 impl Drafter<'_> {
     fn draft_all(&mut self, request: Bytes) -> Result<Drafted, Refusal> {
-        let decoded = request::payments(request)?;
+        let (length, decoded) = (request.len(), request::payments(request)?);
+        let bytes = length.max(decoded.len() * LEAST_PAYMENT_BYTES);
         let (mut drafts, mut payments) = (Vec::new(), Vec::with_capacity(decoded.len()));
         let mut subjects = Vec::new();
         for payment in decoded {
@@ -241,7 +248,7 @@ impl Drafter<'_> {
                 draft.map_err(Box::new).map(|draft| drafts.push_mut(draft).request.content()),
             );
         }
-        Ok(Drafted { drafts, payments, subjects })
+        Ok(Drafted { drafts, payments, subjects, bytes })
     }
 
     fn draft(&self, payment: &api::Payment) -> Result<Draft, Refusal> {
