@@ -130,15 +130,23 @@ impl Witness {
         self.reached.values().map(|reached| reached.view).max().unwrap_or_default()
     }
 
-    pub fn see(&mut self, signer: &Watched, message: &Message) {
-        let who = signer.id();
+    /// Takes a message when it is made, since one from before a recovery may still wait for its disk
+    /// or its witness afterwards. A validator that `is_lost` has known since an earlier step that it
+    /// is recovering, and has no horizon yet.
+    pub fn see_made(&self, who: ValidatorId, message: &Message, is_lost: bool) {
         if let Message::Agreement(message) = message {
+            assert!(!is_lost, "validator {who} has no horizon, and says {message:?}");
             assert!(
                 message.instance > self.forgotten,
                 "validator {who} has forgotten what it said up to instance {}, and says {message:?}",
                 self.forgotten
             );
         }
+    }
+
+    /// Takes a message when it leaves.
+    pub fn see(&mut self, signer: &Watched, message: &Message) {
+        let who = signer.id();
         let vote = match message {
             Message::Dispersal(DispersalMessage::Vote(_, _, vote, _)) => vote,
             Message::Dispersal(DispersalMessage::Offer(offer)) => {

@@ -97,7 +97,8 @@ impl World {
     }
 
     fn poll_now(&mut self, host: HostId) {
-        let Host { process: Some(process), harmed, misbehaviour, .. } = &mut self.hosts[host]
+        let Host { id, process: Some(process), harmed, misbehaviour, witness, .. } =
+            &mut self.hosts[host]
         else {
             return;
         };
@@ -120,7 +121,12 @@ impl World {
                 self.audit.clocks.on_head(host, full.block.beat(), since);
             }
         }
-        process.stepped_state = harmed.then(|| orderer.summary().state);
+        let state = harmed.then(|| orderer.summary().state);
+        let states = [mem::replace(&mut process.stepped_state, state), state];
+        if misbehaviour.is_none() {
+            let is_lost = states == [Some(VotingState::Recovering { horizon: None }); 2];
+            step.messages().for_each(|it| witness.see_made(*id, &it.message, is_lost));
+        }
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
         if stores.is_vote_only() {
             stores.note_summary(&orderer.summary());
@@ -182,10 +188,7 @@ impl World {
                 if process.pipeline.unsynced.is_empty() =>
             {
                 host.rolled_back = false;
-                // What it said before it knew may still wait for a write of its witness.
-                if process.pipeline.covering.is_none() {
-                    host.witness.on_recovering()
-                }
+                host.witness.on_recovering()
             }
             Some(VotingState::Recovering { horizon: Some(it) }) => {
                 self.truth.on_horizon(host.id, host.epoch_number(), it)
