@@ -130,18 +130,16 @@ impl Witness {
         self.reached.values().map(|reached| reached.view).max().unwrap_or_default()
     }
 
-    /// Takes a message when it is made, since one from before a recovery may still wait for its disk
-    /// or its witness afterwards. A validator that `is_lost` has known since an earlier step that it
-    /// is recovering, and has no horizon yet.
-    pub fn see_made(&self, who: ValidatorId, message: &Message, is_lost: bool) {
-        if let Message::Agreement(message) = message {
-            assert!(!is_lost, "validator {who} has no horizon, and says {message:?}");
-            assert!(
-                message.instance > self.forgotten,
-                "validator {who} has forgotten what it said up to instance {}, and says {message:?}",
-                self.forgotten
-            );
-        }
+    /// Takes the `instance` of a message when that is made, since one from before a recovery may
+    /// still wait for the disk or the witness afterwards. A validator that `is_lost` has known since
+    /// an earlier step that it is recovering, and has no horizon yet.
+    pub fn see_made(&self, who: ValidatorId, instance: BlockNumber, is_lost: bool) {
+        assert!(!is_lost, "validator {who} has no horizon, and speaks in instance {instance}");
+        assert!(
+            instance > self.forgotten,
+            "validator {who} has forgotten what it said up to instance {}, and speaks in {instance}",
+            self.forgotten
+        );
     }
 
     /// Takes a message when it leaves.

@@ -14,6 +14,7 @@ use super::voter::Voter;
 use crate::backoff::Backoff;
 use crate::context::Context;
 use crate::dispersal::{Certified, Claims, Lanes};
+use crate::env::Env;
 use crate::wire::{
     AgreementMessage, Cut, ElectedCertificate, Leaders, OwnProposal, Proposal, QuorumCertificate,
     Record, Round, ViewChange, ViewChangeCertificate, ViewMessage, ViewState,
@@ -117,6 +118,14 @@ impl Instance {
     /// Whether it has voted in the current view.
     pub fn has_voted(&self) -> bool {
         self.current.voter.has_voted()
+    }
+
+    /// Whether a proposal has been made or heard in the current view.
+    pub fn has_proposal(&self) -> bool {
+        let CurrentView { proposer, voter, .. } = &self.current;
+        proposer.is_some()
+            || voter.has_voted()
+            || self.leader().is_some_and(|it| voter.keeps_waiting(it))
     }
 
     /// A fresh cut that has this validator's vote, waits for it, or is its own.
@@ -402,6 +411,17 @@ impl Instance {
         self.current.proposer.as_ref().filter(|_| !self.state.stopped)?.early_since()
     }
 
+    /// Votes for its own proposal, if that lacks only this vote and that `is_due`.
+    pub fn cast_spared_vote(
+        &mut self,
+        cx: &mut Context,
+        is_due: impl Fn(&mut Env, Duration, Duration) -> bool,
+    ) {
+        if let Some(proposer) = self.current.proposer.as_mut().filter(|_| !self.state.stopped) {
+            proposer.cast_spared_vote(cx, is_due, &self.state.new_view);
+        }
+    }
+
     /// Helps such a proposal on with the certificates, if they have all come.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
         let waiting = self.current.proposer.iter_mut().filter(|it| it.early_since().is_some());
@@ -448,6 +468,7 @@ impl Instance {
         self.records.add(cx, &Record::Proposal(proposal.clone()));
         let proposer = self.current.proposer.insert(Proposer::new(cx, proposal, claimed));
         if skips_own_vote {
+            proposer.spares_own_vote = true;
             everyone.remove(cx.me());
         }
         proposer.send_latest(cx, &everyone, &self.state.new_view);

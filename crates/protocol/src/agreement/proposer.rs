@@ -8,6 +8,7 @@ use tidelog_core::{Ballot, Statement, Tip, ValidatorId, ValidatorSet, Vote};
 
 use crate::context::Context;
 use crate::dispersal::Lanes;
+use crate::env::Env;
 use crate::tally::Tally;
 use crate::wire::{
     AgreementMessage, AvailabilityCertificate, OwnProposal, Proposal, QuorumCertificate,
@@ -24,6 +25,10 @@ pub(super) struct Proposer {
     unverified: ValidatorSet,
     proposed_at: Duration,
     lock_votes: Tally,
+    /// Whether it has not shown itself the proposal, to spare itself the work of a vote (rule V8).
+    pub spares_own_vote: bool,
+    /// Since when its own lock vote would have made a quorum, until it casts that.
+    one_short_since: Option<Duration>,
     lock_certificate: Option<QuorumCertificate>,
     commit_votes: Tally,
     commit_certificate: Option<QuorumCertificate>,
@@ -39,6 +44,8 @@ impl Proposer {
             claimed,
             proposed_at: cx.now(),
             lock_votes: Tally::new(Statement::Lock(proposal.ballot)),
+            spares_own_vote: false,
+            one_short_since: None,
             commit_votes: Tally::new(Statement::Commit(proposal.ballot)),
             proposal,
             lock_certificate: None,
@@ -68,6 +75,20 @@ impl Proposer {
         if uncertified(&self.early, &certificates).next().is_none() {
             self.early.clear();
             self.send_latest(cx, &cx.env.everyone(), new_view);
+        }
+    }
+
+    /// Shows itself the proposal, if that lacks only its own vote and that `is_due`.
+    pub fn cast_spared_vote(
+        &mut self,
+        cx: &mut Context,
+        is_due: impl Fn(&mut Env, Duration, Duration) -> bool,
+        new_view: &Option<ViewChangeCertificate>,
+    ) {
+        let is_due = |since: &mut Duration| is_due(&mut cx.env, self.proposed_at, *since);
+        if self.one_short_since.take_if(is_due).is_some() {
+            self.spares_own_vote = false;
+            self.send_latest(cx, &ValidatorSet::from_iter([cx.me()]), new_view);
         }
     }
 
@@ -129,6 +150,10 @@ impl Proposer {
         if self.lock_certificate.is_none() {
             self.lock_certificate =
                 certify(cx, self.proposal.ballot, &mut self.lock_votes, (voter, vote));
+            let is_one_short = self.lock_votes.len() + 1 == cx.thresholds().q
+                && !self.lock_votes.has(cx.me())
+                && self.spares_own_vote;
+            self.one_short_since = is_one_short.then(|| self.one_short_since.unwrap_or(cx.now()));
             if let Some(lock) = &self.lock_certificate {
                 cx.broadcast(self.message(ViewMessage::LockCertificate(lock.clone())));
             }

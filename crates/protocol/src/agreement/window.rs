@@ -14,6 +14,7 @@ use super::leaders::leaders;
 use super::relay::Routes;
 use crate::context::Context;
 use crate::dispersal::{Claims, Lanes};
+use crate::env::Env;
 use crate::wire::{
     AgreementMessage, Complaint, Cut, Decision, ElectedCertificate, Leaders, Record, ViewMessage,
 };
@@ -218,6 +219,16 @@ impl Agreement {
             .min()
     }
 
+    /// Votes for each own proposal that lacks only that vote, if that `is_due`, which is told when the
+    /// proposal was made and since when it has lacked it (rule V8).
+    pub fn cast_spared_votes(
+        &mut self,
+        cx: &mut Context,
+        is_due: impl Fn(&mut Env, Duration, Duration) -> bool,
+    ) {
+        self.instances.values_mut().for_each(|it| it.cast_spared_vote(cx, &is_due));
+    }
+
     /// Helps such proposals on with the certificates, if they have all come.
     pub fn certify_early_tips(&mut self, cx: &mut Context, lanes: &mut Lanes) {
         self.instances.values_mut().for_each(|it| it.certify_early_tips(cx, lanes));
@@ -292,6 +303,11 @@ impl Agreement {
     /// Whether any message of the instance has been sent or handled here.
     pub fn has_begun(&self, number: BlockNumber) -> bool {
         self.instances.contains_key(&number)
+    }
+
+    /// Whether a proposal has been made or heard in the instance's current view.
+    pub fn has_proposal(&self, number: BlockNumber) -> bool {
+        self.instances.get(&number).is_some_and(Instance::has_proposal)
     }
 
     /// Whether a later instance is decided or under way. Its block must wait for this one's.

@@ -1,5 +1,5 @@
 //! Agreement, with the policy's choices of when to propose and when to give up on a leader
-//! (rules V2 to V6).
+//! (rules V2 to V7).
 
 use tidelog_core::{BlockNumber, ValidatorSet, View};
 
@@ -53,6 +53,7 @@ impl Views<'_> {
                 has_stopped,
                 leaders,
                 is_dictated: agreement.is_dictated(instance),
+                has_proposal: agreement.has_proposal(instance),
             }
         };
         let views: Vec<_> = agreement.undecided().into_iter().map(open).collect();
@@ -62,6 +63,7 @@ impl Views<'_> {
         if let Some(complaint) = policy.complaint(&mut cx.env, head, false) {
             cx.send_now(cx.thresholds().validators(), LinkMessage::Complaint(complaint));
         }
+        agreement.cast_spared_votes(cx, |env, at, since| policy.casts_own_vote(env, at, since));
         if agreement.early_since().is_some_and(|since| policy.votes_are_late(&mut cx.env, since)) {
             agreement.certify_early_tips(cx, lanes);
         }
@@ -135,7 +137,8 @@ impl Views<'_> {
             self.time_certificates();
         }
         let Self { cx, policy, lanes, agreement, .. } = self;
-        for (place, number) in agreement.undecided().into_iter().enumerate() {
+        let undecided = agreement.undecided();
+        for (place, &number) in undecided.iter().enumerate() {
             if !agreement.may_propose(cx, number) {
                 continue;
             }
@@ -153,7 +156,10 @@ impl Views<'_> {
             let early = if is_first_leader { policy.early_tips(&mut cx.env) } else { Vec::new() };
             let has_news =
                 || begun || !lanes.claimed().chain(&early).all(|tip| agreement.has_proposed(tip));
-            if awaited || (has_news() && policy.may_start(&mut cx.env, view)) {
+            let earlier = undecided[..place].iter();
+            let unproposed = earlier.filter(|it| !agreement.has_proposal(**it)).count() as u32;
+            if awaited || (has_news() && policy.may_start(&mut cx.env, (number, view), unproposed))
+            {
                 let incumbents = agreement.leaders().values().map(|it| it[0]).collect();
                 // A dictated cut is old and has its leader, so the next fresh one follows at once.
                 let is_fresh = !agreement.is_dictated(number);

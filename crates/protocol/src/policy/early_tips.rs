@@ -19,7 +19,7 @@ use tidelog_core::Tip;
 
 use super::ban::Ban;
 use super::parameters::ordering::views::{
-    EARLY_PAUSES, LEAST_RATE, PROMPT, RELAPSE, VIEW_CHANGE_EACH,
+    EARLY_PAUSES, LEAST_RATE, PROMPT, RELAPSE, UNSETTLED, VIEW_CHANGE_EACH,
 };
 use crate::env::Env;
 
@@ -28,6 +28,7 @@ pub(super) struct EarlyTips {
     paused_until: Duration,
     /// The length of that pause.
     pause: Duration,
+    unsettled_until: Duration,
     ban: Ban,
 }
 
@@ -95,7 +96,8 @@ fn prompt(timeout: Duration) -> Duration {
 impl EarlyTips {
     pub fn new(env: &Env) -> Self {
         let lanes = vec![Lane::default(); env.thresholds.n];
-        Self { lanes, paused_until: Duration::ZERO, pause: Duration::ZERO, ban: Ban::default() }
+        let (paused_until, pause, unsettled_until, ban) = Default::default();
+        Self { lanes, paused_until, pause, unsettled_until, ban }
     }
 
     /// Votes are slow, for whatever reason.
@@ -106,6 +108,11 @@ impl EarlyTips {
                 if calm < RELAPSE { (self.pause * 4).clamp(shortest, longest) } else { shortest };
         }
         self.paused_until = env.now + self.pause;
+    }
+
+    /// A leader has been deposed. Links and lanes may have changed, and need seconds to show how.
+    pub fn on_failure(&mut self, env: &Env) {
+        self.unsettled_until = env.now + UNSETTLED;
     }
 
     /// Whether a proposal that has waited `since` then has lost all that early tips could gain it.
@@ -149,7 +156,8 @@ impl EarlyTips {
     /// The highest of those batches in each lane whose certificates should be prompt. With a
     /// `lead`, they must be expected within that time.
     pub fn tips(&self, env: &mut Env, lead: Option<Duration>) -> Vec<Tip> {
-        let is_allowed = env.now >= self.paused_until && !self.ban.holds(env);
+        let is_allowed =
+            env.now >= self.paused_until.max(self.unsettled_until) && !self.ban.holds(env);
         let trusted = self.lanes.iter().filter(|lane| is_allowed && lane.is_trusted);
         let highest = |lane: &Lane| {
             let least_age = lead.map_or(Duration::ZERO, |lead| lane.delay.saturating_sub(lead));

@@ -22,6 +22,7 @@ use super::links::Links;
 use super::offers::{Offers, PlannedOffer, Votes};
 use super::outage::Outage;
 use super::overload::Overload;
+use super::pace::Pace;
 use super::parameters::ordering::overload::{RESPITE, STRAIN_WITHOUT_TRUST, VERIFIED_PER_LANE};
 use super::parameters::ordering::views::{LEAD, VOTE_DELAY};
 use super::proof_sources::ProofSources;
@@ -45,6 +46,7 @@ pub(crate) struct Policy {
     lane_use: LaneUse,
     pub ticker: Ticker,
     offers: Offers,
+    pace: Pace,
     view_timer: ViewTimer,
     unordered: Unordered,
     outage: Outage,
@@ -80,6 +82,7 @@ impl Policy {
             lane_use: LaneUse::default(),
             ticker: Ticker::default(),
             offers: Offers::new(env, tuning.spare_uplink.unwrap_or(true)),
+            pace: Pace::new(tuning),
             view_timer: ViewTimer::new(tuning),
             unordered: Unordered::new(env, tuning.tight_clock.unwrap_or(true)),
             outage: Outage::default(),
@@ -116,6 +119,7 @@ impl Policy {
         self.acks.on_block(env, block);
         self.catch_up.on_block(env, &self.links, block.block.number);
         self.unordered.on_block(block);
+        self.pace.on_block(env, block.block.number);
         if let Some(decision) = Decision::of(block) {
             self.leader_election.on_block(env, decision.proof.certificate);
         }
@@ -372,9 +376,10 @@ impl Policy {
         longest.min(self.links.quorum_round_trip() / 8)
     }
 
-    /// Whether a view that nobody waits for may start now.
-    pub fn may_start(&self, env: &mut Env, view: View) -> bool {
-        self.view_timer.may_start(env, &self.links, view)
+    /// Whether a view that nobody waits for may start now, after so many `unproposed` instances.
+    pub fn may_start(&self, env: &mut Env, view: (BlockNumber, View), unproposed: u32) -> bool {
+        let timeout = self.view_timer.timeout(env, &self.links);
+        self.pace.may_start(env, &self.links, view, unproposed, timeout)
     }
 
     /// Takes the batches that have this validator's vote and no certificate, with their lengths, by
@@ -421,6 +426,12 @@ impl Policy {
         self.early_tips.are_late(env, since + respite, timeout)
     }
 
+    /// Whether a leader that has spared its own vote casts it now. Its proposal is from `proposed_at`,
+    /// and has lacked only one vote `since` then. The next of a crowd's would come within a moment.
+    pub fn casts_own_vote(&self, env: &mut Env, proposed_at: Duration, since: Duration) -> bool {
+        env.reached(since + (since - proposed_at) / 8)
+    }
+
     /// Whether to give such a proposal up, if there is no help.
     pub fn withdraws(&mut self, env: &mut Env, since: Duration) -> bool {
         let timeout = self.view_timer.timeout(env, &self.links);
@@ -436,7 +447,7 @@ impl Policy {
 
     /// A fresh cut is being proposed in `view`. Returns the leader for it to name.
     pub fn nominate(&mut self, env: &Env, view: View, incumbents: &ValidatorSet) -> ValidatorId {
-        self.view_timer.on_proposed(env, view);
+        self.pace.on_proposed(env, view);
         self.leader_election.nominate(env, &self.links, incumbents)
     }
 
@@ -451,6 +462,7 @@ impl Policy {
         certified: &[Tip],
     ) -> Complaint {
         self.leaders = Some(leaders);
+        self.pace.on_views(env, &self.links, views);
         if let Some(newest) = views.last().filter(|_| self.tuning.leader_last != Some(false)) {
             self.offers.leader = Some(newest.leaders[0]);
         }
@@ -460,7 +472,7 @@ impl Policy {
             match self.complaints.covers(env, 0, it.instance) {
                 true if it.view > View(0) => {
                     self.leader_election.on_failure(env, it.instance, it.leaders[0]);
-                    self.early_tips.pause(env);
+                    self.early_tips.on_failure(env);
                 }
                 false if it.view > View(0) || it.has_stopped => self.early_tips.on_withdrawn(env),
                 _ => {}

@@ -16,6 +16,7 @@
 //! | `turns` | whose batch that is |
 //! | `ticker` | when the lane ticks |
 //! | `offers`, `peer_selection`, `uplink` | whom to offer it to, and when |
+//! | `pace` | when to propose |
 //! | `unordered`, `view_timer`, `complaints`, `outage` | when to leave a leader view |
 //! | `roll_call`, `unfit` | which leaders not to wait for at all |
 //! | `leader_election`, `ban` | whom to name as leader |
@@ -42,6 +43,7 @@ mod links;
 mod offers;
 mod outage;
 mod overload;
+mod pace;
 pub(crate) mod parameters;
 mod peer_selection;
 mod proof_sources;

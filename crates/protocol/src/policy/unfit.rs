@@ -21,6 +21,8 @@ pub(crate) struct OpenView {
     pub leaders: Leaders,
     /// Whether a lock from an earlier view dictates its cut.
     pub is_dictated: bool,
+    /// Whether a proposal has been made or heard in this view.
+    pub has_proposal: bool,
 }
 
 /// What is known against leaders.

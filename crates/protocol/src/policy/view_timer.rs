@@ -1,4 +1,4 @@
-//! How often to start an instance, and when leaders have had enough time (rule V2).
+//! When leaders have had enough time (rule V2).
 //!
 //! There is one timeout: how long a certificate may wait for its block. The time for which the order
 //! is overdue by that measure adds up to a debt, which is paid off four times as slowly. So a dead
@@ -19,8 +19,6 @@ use crate::env::Env;
 pub(super) struct ViewTimer {
     configured_interval: Option<Duration>,
     configured_timeout: Option<Duration>,
-    /// When it last proposed in an asynchronous view, and in a leader view.
-    proposed_at: [Option<Duration>; 2],
     debt: Duration,
     /// When the debt was brought up to date, and whether the order was overdue then.
     counted: (Duration, bool),
@@ -33,7 +31,7 @@ pub(super) struct ViewTimer {
 }
 
 /// A block costs each voter as much as several batches, and pings do not show what it costs the leader.
-fn stretch(env: &Env) -> u32 {
+pub(super) fn stretch(env: &Env) -> u32 {
     if env.is_overloaded() { STRETCH } else { 1 }
 }
 
@@ -42,27 +40,12 @@ impl ViewTimer {
         Self {
             configured_interval: duration(tuning.block_interval_ms),
             configured_timeout: duration(tuning.view_timeout_ms),
-            proposed_at: Default::default(),
             debt: Duration::ZERO,
             counted: Default::default(),
             asynchronous: None,
             slowest: Default::default(),
             witness_write: Duration::ZERO,
         }
-    }
-
-    /// W instances should evenly span the time that each takes: two round trips, and some slack.
-    pub fn may_start(&self, env: &mut Env, links: &Links, view: View) -> bool {
-        let has_leader = env.rules.has_leader(view);
-        let each = if has_leader { BLOCK_INTERVAL } else { ASYNCHRONOUS_BLOCK_INTERVAL };
-        let spread = links.quorum_round_trip() * 5 / 2 / u32::from(env.rules.window);
-        let interval = spread.max(each * env.thresholds.n as u32) * stretch(env);
-        let interval = self.configured_interval.unwrap_or(interval);
-        self.proposed_at[usize::from(has_leader)].is_none_or(|last| env.reached(last + interval))
-    }
-
-    pub fn on_proposed(&mut self, env: &Env, view: View) {
-        self.proposed_at[usize::from(env.rules.has_leader(view))] = Some(env.now);
     }
 
     /// A certificate takes a healthy leader three round trips to a quorum, after a wait for the next

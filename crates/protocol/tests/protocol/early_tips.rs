@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Header, Height, View};
+use tidelog_core::{Ballot, BlockNumber, Header, Height, Statement, View};
 use tidelog_protocol::Input;
 use tidelog_protocol::wire::{
-    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewChange,
+    ViewMessage,
 };
 
 use crate::harness::*;
+use crate::leaders::{answer_ping, complain, follower};
 use crate::{any, find};
 
 /// With no round trip measured.
@@ -154,4 +156,66 @@ fn an_overloaded_leader_that_trusts_nobody_verifies_and_proposes_a_backlog_in_eq
     let tips = cuts.map(|it| &it.compact.as_ref().unwrap().tips);
     let heights = tips.map(|tips| Vec::from_iter(tips.iter().map(|it| it.1.height.0)));
     assert_eq!(Vec::from_iter(heights), [[2, 12], [2, 20]], "an opening needs no certificate");
+}
+
+fn in_first_view(instance: u64, body: ViewMessage) -> AgreementMessage {
+    AgreementMessage { instance: BlockNumber(instance), view: View(0), body }
+}
+
+/// The view change with which `from` leaves view 0 of `instance`, and has no lock.
+fn leave(solo: &mut Solo, instance: u64, from: u16) -> Answers {
+    let left = Statement::ViewChange { instance: BlockNumber(instance), view: View(0), lock: None };
+    let view_change = ViewChange { coin: None, lock: None, vote: signer(from).vote(&left) };
+    solo.send(from, in_first_view(instance, ViewMessage::ViewChange(Box::new(view_change))));
+    solo.wait(INSTANT)
+}
+
+/// Validator 0 leads view 1 of instance 5, and proposes in the very poll that opens it.
+#[test]
+fn a_withdrawal_ends_the_next_leaders_trust_before_it_proposes() {
+    let (mut solo, header) = (follower(), chain(3, 1, 1)[0]);
+    solo.make_offer(empty_offer(header));
+    solo.send(3, DispersalMessage::Certified(false_claim(header)));
+    assert_eq!((leave(&mut solo, 5, 1).proposed(), solo.ignored()), (None, vec![]));
+    let answers = leave(&mut solo, 5, 2);
+    assert!(answers.proposed().is_some());
+    assert_eq!((proposed(&answers), solo.ignored()), (None, vec![3]));
+}
+
+/// Validators that answer pings need not vote, so it cannot know beforehand.
+#[test]
+fn an_overloaded_leader_casts_its_own_vote_as_soon_as_that_alone_is_missing() {
+    for (voters, verifies) in [(&OTHERS[..1], false), (&OTHERS[..2], true), (&OTHERS, false)] {
+        let (mut solo, lane) = leader(TIMEOUT / 3);
+        answer_ping(&mut solo, &OTHERS);
+        solo.input(Input::Busy(SECOND));
+        offer(&mut solo, lane[2]);
+        let cut = announce(&mut solo, lane[2]).proposed().unwrap();
+        let ballot = Ballot { instance: BlockNumber(3), cut, ..ballot(0, 0, &cut_at(&[])) };
+        let mut signers = None;
+        for (&voter, gap) in voters.iter().zip([8 * INSTANT, INSTANT / 10, Duration::ZERO]) {
+            let vote = signer(voter).vote(&Statement::Lock(ballot));
+            solo.send(voter, in_first_view(3, ViewMessage::LockVote(cut, vote)));
+            let answers = solo.wait(if voters.last() == Some(&voter) { 2 * INSTANT } else { gap });
+            signers =
+                find!(answers.said(), ViewMessage::LockCertificate(it) => it.votes.signers.clone());
+        }
+        assert_eq!(signers.is_some(), voters.len() > 1);
+        assert_eq!(signers.is_some_and(|it| it.contains(ballot.proposer)), verifies);
+    }
+}
+
+#[test]
+fn nothing_is_proposed_early_for_three_seconds_after_a_leader_has_been_deposed() {
+    for (wait, is_early) in [(2 * SECOND, false), (3 * SECOND, true)] {
+        let (mut solo, lane) = leader(INSTANT);
+        for from in [2, 3] {
+            complain(&mut solo, from, 3);
+            leave(&mut solo, 3, from);
+        }
+        solo.wait(INSTANT);
+        solo.decide(3, &cut(0), &[]);
+        solo.wait(wait);
+        assert_eq!(proposed(&offer(&mut solo, lane[2])).is_some(), is_early);
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_core::{NodeId, Peer, chunk_size};
 use tidelog_node::ordering::stage;
-use tidelog_protocol::wire::WitnessStamp;
+use tidelog_protocol::wire::{Message, WitnessStamp};
 use tidelog_protocol::{CarryNews, Event, Input, Outgoing, Step, VotingState, Write, retrieval};
 use tidelog_store::{Commit, Error};
 
@@ -97,8 +97,7 @@ impl World {
     }
 
     fn poll_now(&mut self, host: HostId) {
-        let Host { id, process: Some(process), harmed, misbehaviour, witness, .. } =
-            &mut self.hosts[host]
+        let Host { process: Some(process), harmed, misbehaviour, .. } = &mut self.hosts[host]
         else {
             return;
         };
@@ -123,10 +122,12 @@ impl World {
         }
         let state = harmed.then(|| orderer.summary().state);
         let states = [mem::replace(&mut process.stepped_state, state), state];
-        if misbehaviour.is_none() {
-            let is_lost = states == [Some(VotingState::Recovering { horizon: None }); 2];
-            step.messages().for_each(|it| witness.see_made(*id, &it.message, is_lost));
-        }
+        let is_lost = states == [Some(VotingState::Recovering { horizon: None }); 2];
+        let spoken_in = step.messages().filter_map(|it| match &it.message {
+            Message::Agreement(it) if misbehaviour.is_none() => Some(it.instance),
+            _ => None,
+        });
+        let spoken_in = spoken_in.min();
         let alarm = orderer_alarm.set(self.now, *started + orderer.deadline());
         if stores.is_vote_only() {
             stores.note_summary(&orderer.summary());
@@ -143,6 +144,9 @@ impl World {
         entered.into_iter().for_each(|it| self.enter(host, it));
         if self.hosts[host].rolled_back {
             self.see_if_it_noticed(host);
+        }
+        if let Some(instance) = spoken_in {
+            self.hosts[host].witness.see_made(self.hosts[host].id, instance, is_lost);
         }
         self.see_if_it_recovers(host);
         self.post(host, epoch, at_once);

@@ -109,11 +109,10 @@ fn an_overloaded_leader_whose_own_vote_is_needed_casts_it() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_bare_overloaded_quorum_stalls_for_four_seconds_at_most_in_every_history() {
     for seed in 0..6 {
         let waits = waits_of_a_bare_overloaded_quorum(seed);
-        assert!(waits.stall <= 4 * SECOND, "known issue: {waits:?} with seed {seed}");
+        assert!(waits.stall <= 4 * SECOND, "{waits:?} with seed {seed}");
     }
 }
 

@@ -246,6 +246,8 @@ pub mod views {
     pub const VOTE_DELAY: Duration = ms(20);
     /// After slow votes, a leader proposes only certified batches for at least and at most this long.
     pub const EARLY_PAUSES: (Duration, Duration) = (ms(320), ms(5000));
+    /// After a leader has been deposed, nothing is proposed early for this long.
+    pub const UNSETTLED: Duration = ms(3000);
     /// A pause that begins this soon after the last is four times as long.
     pub const RELAPSE: Duration = ms(5000);
     /// While no quorum is heard, a proposal is given up at this age, which is half of what rule T2 allows.
