@@ -59,7 +59,7 @@ impl FormerAcks {
     /// Queues the removal of what the history has, which is synced up to `end` by then.
     pub fn forget_before(&mut self, end: Slot) {
         for (last, _) in self.sizes.extract_if(..end, |_, _| true) {
-            self.files.remove_later(&path(last));
+            self.files.remove_later(&path(last), 0);
             self.loaded = None;
         }
     }

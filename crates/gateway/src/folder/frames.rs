@@ -4,6 +4,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use serde::Serialize;
@@ -22,11 +23,13 @@ pub const HEAD_BYTES: usize = 12;
 pub struct Files {
     disk: Arc<dyn Disk>,
     pub queue: Arc<WriteQueue>,
+    /// What the queued writes will take of the disk's room, less what the queued removals will free.
+    growth: Arc<AtomicI64>,
 }
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { queue: WriteQueue::new(disk.clone()), disk }
+        Self { queue: WriteQueue::new(disk.clone()), disk, growth: Arc::default() }
     }
 
     /// Queues a change of the file at `path`.
@@ -38,8 +41,31 @@ impl Files {
         self.queue.push(path, Box::new(change));
     }
 
-    pub fn remove_later(&self, path: &str) {
-        self.later(path, |disk, path| if_present(disk.remove(path)));
+    /// Queues the removal of a file that has at least so many `bytes`.
+    pub fn remove_later(&self, path: &str, bytes: u64) {
+        let growth = self.growth.clone();
+        growth.fetch_sub(bytes as i64, SeqCst);
+        self.later(path, move |disk, path| {
+            growth.fetch_add(bytes as i64, SeqCst);
+            if_present(disk.remove(path))
+        });
+    }
+
+    fn write_later(&self, path: &str, offset: u64, bytes: Bytes) {
+        let growth = self.growth.clone();
+        growth.fetch_add(bytes.len() as i64, SeqCst);
+        self.later(path, move |disk, path| {
+            disk.write(path, offset, &bytes)?;
+            growth.fetch_sub(bytes.len() as i64, SeqCst);
+            Ok(())
+        });
+    }
+
+    /// The room on the disk once the queued changes are made. One that is under way can make that
+    /// seem less.
+    pub fn room(&self) -> Result<u64, Error> {
+        let (before, room) = (self.growth.load(SeqCst), self.call("", |disk| disk.room())?);
+        Ok(room.saturating_add_signed(-before.max(self.growth.load(SeqCst))))
     }
 
     /// Makes the queued changes. Every other call here acts at once, and so overtakes them.
@@ -250,7 +276,7 @@ impl Appender {
     fn write(&mut self, bytes: Bytes) -> u64 {
         let offset = self.size;
         self.size += bytes.len() as u64;
-        self.files.later(&self.path, move |disk, path| disk.write(path, offset, &bytes));
+        self.files.write_later(&self.path, offset, bytes);
         offset
     }
 

@@ -359,21 +359,22 @@ impl History {
                 && horizon.is_none_or(|it| self.may_begin_at(at + 1, now, it))
         };
         let Some(at) = at.filter(may_go) else { return false };
-        self.files.remove_later(&numbered(BATCHES, self.segments[at].number));
-        self.segments[at].batch_bytes = 0;
+        let Segment { number, batch_bytes, .. } = &mut self.segments[at];
+        self.files.remove_later(&numbered(BATCHES, *number), std::mem::take(batch_bytes));
         true
     }
 
     /// Forgets the keys of the oldest segment, unless it is open.
     pub fn forget_oldest(&mut self, now: Duration) {
         let Some(&Segment { number, .. }) = self.segments.get(1) else { return };
+        let Segment { link_bytes, batch_bytes, .. } = self.segments[0];
         self.segments.pop_front();
         self.ages.pop_oldest();
         self.ages.clock = self.time(now);
         self.write_label();
         self.index.forget_before(number);
-        for folder in [LINKS, BATCHES, ACKS] {
-            self.files.remove_later(&numbered(folder, number - 1));
+        for (folder, bytes) in [(LINKS, link_bytes), (BATCHES, batch_bytes), (ACKS, 0)] {
+            self.files.remove_later(&numbered(folder, number - 1), bytes);
         }
     }
 }

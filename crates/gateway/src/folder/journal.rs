@@ -190,7 +190,7 @@ impl Journal {
         // A key is changed and signed after it is taken, so those files are kept as long as its own.
         while let Some(settled) = self.closed.pop_front_if(|it| it.next_number <= first_pending) {
             open.sync();
-            self.files.remove_later(&numbered(FOLDER, settled.number));
+            self.files.remove_later(&numbered(FOLDER, settled.number), settled.bytes);
         }
     }
 

@@ -73,8 +73,9 @@ const JOURNAL: u64 = 8;
 /// The journal is wasteful once it takes this many times the pending keys and a segment, and so
 /// is memory.
 const WASTE: u64 = 3;
-/// On a disk with less room than this, the queued writes are made before it is measured.
-const AMPLE_BYTES: u64 = 2_000_000_000;
+/// On a disk with less room than this, the queued writes are made before it is measured. On any
+/// other, to be wrong by one segment does no harm, and waiting would hold up every payment.
+const AMPLE_BYTES: u64 = 4 * *SEGMENT_BYTES.end();
 /// How often the clock is written down while nothing happens.
 const CLOCK_STEP: Duration = Duration::from_secs(10);
 /// How often the files that other threads write are measured.
@@ -481,9 +482,8 @@ impl Folder {
             self.ack_bytes = (history::ack_bytes(&self.files)?, now + ACKS_STEP);
         }
         let bytes = self.bytes();
-        let room = || self.files.call("", |disk| disk.room());
-        let free_bytes = match room()? {
-            ..AMPLE_BYTES => self.files.flush().and_then(|()| room())?,
+        let free_bytes = match self.files.room()? {
+            ..AMPLE_BYTES => self.files.flush().and_then(|()| self.files.room())?,
             ample => ample,
         };
         // Only files that are surely on the disk add to its room. Those that a merge writes or

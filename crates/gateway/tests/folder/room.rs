@@ -118,6 +118,27 @@ fn a_disk_that_is_smaller_than_the_limit_is_never_filled() {
     gateway.check(&log).unwrap();
 }
 
+#[test]
+fn a_disk_with_a_gigabyte_of_room_is_measured_without_waiting_for_the_queued_writes() {
+    let (disk, mut log) = (memory(0), Log::new());
+    disk.leave_room(1_000_000_000);
+    let mut gateway = Gateway::open(&disk, Limits { disk_bytes: 1 << 40, ..SMALL }).unwrap();
+    gateway.pay(&mut log, 0..10, 250).unwrap();
+    let (before, new, tip) = (bytes(&disk), request(10, 500_000), gateway.folder.tip().unwrap());
+    let Gateway { folder, payer, now, .. } = &mut gateway;
+    payer.handle_request(*now, &new, tip.hash);
+    folder.take(&new, Vec::new());
+    folder.commit(payer.running_time(), payer.pending()).unwrap();
+    folder.make_room(payer.running_time(), payer.horizon()).unwrap();
+    let foreseen = folder.usage();
+    assert_eq!(bytes(&disk), before);
+
+    folder.take_writes().unwrap().finish().unwrap();
+    folder.make_room(payer.running_time(), payer.horizon()).unwrap();
+    assert!(bytes(&disk) > before + 500_000);
+    assert_eq!(folder.usage(), foreseen);
+}
+
 /// A folder that is not yet full reads the next batch, however large that is.
 #[test]
 #[should_panic(expected = "known issue")]
