@@ -62,6 +62,7 @@ pub(crate) async fn carry(link: &Link, established: Established) {
     let Established { mut stream, hello, said, handshake, .. } = established;
     link.on_hello(hello);
     *link.throttle.lock() = stream.get_mut().0.adopt(link.meter.clone(), link.channel.read_ahead());
+    link.limit_unread();
     link.meter.connections.fetch_add(1, Relaxed);
     reset_pacing(link);
     if let Some(bulletin) = &mut *link.bulletins.newest.lock() {
@@ -252,8 +253,11 @@ impl Connection<'_> {
                 gather_frame(&mut writer, &mut gathered, Kind::Stamp, &stamp.encode()).await?;
             }
             for (kind, body) in frames {
-                if kind == Kind::Message && !body.is_empty() {
-                    pacer.with(|it, now| it.on_sent(now, peer, body.len(), channel));
+                if kind == Kind::Message
+                    && !body.is_empty()
+                    && pacer.with(|it, now| it.on_sent(now, peer, body.len(), channel))
+                {
+                    pacer.wake();
                 }
                 let bulletin = body.is_empty().then(|| self.link.bulletins.unsent.lock().take());
                 match bulletin.flatten() {

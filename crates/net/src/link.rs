@@ -29,6 +29,9 @@ use crate::{Channel, Event, Hello, Limits, Pin, RateLimiter};
 
 /// A peer that has been quiet may send this much time's worth of its rates at once.
 const BURST: Duration = Duration::from_secs(2);
+/// The kernel holds this much time's worth of a peer's rate unread, which covers any round trip,
+/// and at least so many bytes.
+const UNREAD: (Duration, usize) = (Duration::from_millis(500), 200_000);
 /// How long an invitation lasts.
 const INVITATION: Duration = Duration::from_secs(5);
 /// The least time between two warnings about one link, so that a peer cannot fill the log.
@@ -105,6 +108,18 @@ impl Link {
             queued_bytes: new.queued_bytes.max(limits.queued_bytes),
             ..new
         };
+        drop(limits);
+        self.limit_unread();
+    }
+
+    /// Keeps the kernel from taking far more from the peer than its rate lets this node read (rule
+    /// M5). Downloads have no rate. A connection whose limit cannot be raised is made anew.
+    pub fn limit_unread(&self) {
+        let bytes = self.limits().bytes_per_second as f64 * UNREAD.0.as_secs_f64();
+        let bytes = (bytes as usize).clamp(UNREAD.1, i32::MAX as usize);
+        if self.channel != Channel::Bulk && !self.throttle.lock().limit_unread(bytes) {
+            self.queue.abandon();
+        }
     }
 
     /// Waits until the peer's budgets allow a message of `length` bytes, and charges them. Its

@@ -1,5 +1,6 @@
 //! [`Pacing`] on the real clock, shared by the connections and by those who send.
 
+use std::mem;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -36,9 +37,15 @@ impl Pacer {
 
     /// Waits until so many `bytes` of control messages or chunks may leave.
     pub async fn turn(&self, bytes: usize, is_chunk: bool) {
-        let (now, start) = self.with(|it, now| (now, it.book(now, bytes, is_chunk)));
-        if start > now && !self.is_ignored.load(Relaxed) {
+        let (mut now, mut start, mut paused_for) =
+            self.with(|it, now| (now, it.book(now, bytes, is_chunk), it.paused_for()));
+        while start > now && !self.is_ignored.load(Relaxed) {
             sleep_until(self.start + start).await;
+            now = start;
+            if is_chunk {
+                let before = mem::replace(&mut paused_for, self.with(|it, _| it.paused_for()));
+                start += paused_for - before;
+            }
         }
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Throttle {
     socket: Weak<Mutex<TcpStream>>,
     bytes_per_s: f64,
     packets: (u32, u32),
+    /// What the kernel may hold unread, if it does not decide that itself.
+    unread_bytes: Option<usize>,
     #[cfg(target_os = "linux")]
     may_restart: Option<bool>,
 }
@@ -69,6 +71,7 @@ impl Tcp {
             socket: Arc::downgrade(&self.0),
             bytes_per_s: f64::INFINITY,
             packets: ((written / PACKET_BYTES) as u32, 0),
+            unread_bytes: None,
             #[cfg(target_os = "linux")]
             may_restart: None,
         }
@@ -87,6 +90,20 @@ impl Throttle {
         self.packets = ((written / PACKET_BYTES) as u32, again);
         let again = again.wrapping_sub(before.1);
         (self.packets.0.wrapping_sub(before.0).saturating_add(again), again)
+    }
+
+    /// Has the kernel take only about so many `bytes` ahead of the reader, if a process may ask for
+    /// that much. Left alone, it takes up to 32 MB from a peer that floods, as fast as the link
+    /// carries them. Returns false if the socket is stuck with an earlier, lower limit.
+    pub fn limit_unread(&mut self, bytes: usize) -> bool {
+        #[cfg(target_os = "linux")]
+        if self.unread_bytes < Some(bytes)
+            && let Some(socket) = self.socket.upgrade()
+            && linux::limit_unread(&socket.lock(), bytes)
+        {
+            self.unread_bytes = Some(bytes);
+        }
+        self.unread_bytes.is_none_or(|it| it >= bytes)
     }
 
     /// Has BBR begin anew, unless data waits for the path, when what it has learned is needed.
@@ -152,6 +169,8 @@ mod linux {
 
     sockopt_impl!(MaxPacingRate, SetOnly, libc::SOL_SOCKET, libc::SO_MAX_PACING_RATE, u32);
 
+    sockopt_impl!(WindowClamp, SetOnly, libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, u32);
+
     /// The start of the kernel's `struct tcp_info`, which ends with `tcpi_total_retrans`. Asking for
     /// no more than that works on every version.
     type InfoWords = [u32; 26];
@@ -182,6 +201,20 @@ mod linux {
 
     pub fn limit_rate(stream: &TcpStream, bytes_per_s: f64) {
         let _ = nix::sys::socket::setsockopt(stream, MaxPacingRate, &(bytes_per_s as u32));
+    }
+
+    /// Returns whether it has. The kernel silently cuts a size to `net.core.rmem_max`, and never
+    /// tunes that socket again, so the size is tried on another socket.
+    pub fn limit_unread(stream: &TcpStream, bytes: usize) -> bool {
+        // The kernel doubles the size, to allow for its bookkeeping.
+        let takes = |socket: &Socket| {
+            socket.set_recv_buffer_size(bytes).is_ok()
+                && socket.recv_buffer_size().is_ok_and(|it| it / 2 >= bytes)
+        };
+        Socket::new(Domain::IPV4, Type::STREAM, None).is_ok_and(|it| takes(&it))
+            // The window would otherwise stay as small as it was when the connection began.
+            && nix::sys::socket::setsockopt(stream, WindowClamp, &(bytes as u32)).is_ok()
+            && takes(&SockRef::from(stream))
     }
 
     /// A route or a default can give a socket an algorithm that this process may not choose. A restart would then

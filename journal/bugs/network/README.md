@@ -15,3 +15,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Delays that kept growing stopped downloads for good (partly open)](growing-delays.md)
 - [Liars and their victims made an idle link look full](idle-link-looks-full.md)
 - [Liars could fill a link with bytes that nobody asked for](unasked-bytes.md)
+- [Slowed sockets kept an uplink's estimate at a tenth of its link](trickles-kept-an-estimate-low.md)
+- [The kernel took a flood far faster than the mesh read it](the-kernel-swallowed-a-flood.md)

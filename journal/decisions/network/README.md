@@ -18,6 +18,7 @@ How nodes connect, and how a node shares its link among votes, chunks and downlo
 **Pacing**
 
 - The mesh keeps [one estimate for each direction of its link](sharing-a-link.md), and downloads get what votes and chunks leave. That is [the only estimate](lanes-at-the-speed-of-the-link.md), and a lane has no pace of its own.
+- [Quick echoes from near peers](sounding-the-uplink.md) correct the uplink's estimate within a burst.
 - [The delay of the votes on one batch](pacing-bursts.md) is evidence that lowers the estimate of the uplink.
 - A voter on a thin link [gets only a share of the batches](pacing-dispersal.md), and a lane that nearly fills its uplink [offers to fewer voters](crowded-lanes.md).
 

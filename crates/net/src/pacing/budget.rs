@@ -12,6 +12,7 @@ use tidelog_core::NodeId;
 use super::capacity::Capacity;
 use super::parameters::*;
 use super::per_peer::PerPeer;
+use super::soundings::Spending;
 
 pub(super) struct Budget {
     pub capacity: Capacity,
@@ -22,6 +23,11 @@ pub(super) struct Budget {
     /// When the votes that have had their turn will have passed it, and those and the chunks.
     votes_until: Duration,
     chunks_until: Duration,
+    /// All that was spent, and a sum that fades within a moment, with when that was counted.
+    spent: f64,
+    spent_lately: (f64, Duration),
+    /// The sum of all pauses.
+    pub paused_for: Duration,
     /// When downloads have a turn even so.
     owed_at: Duration,
     /// What has asked for such a turn.
@@ -44,6 +50,9 @@ impl Budget {
             paid_until: Duration::ZERO,
             votes_until: Duration::ZERO,
             chunks_until: Duration::ZERO,
+            spent: 0.0,
+            spent_lately: Default::default(),
+            paused_for: Duration::ZERO,
             owed_at: Duration::ZERO,
             booked: Rate::default(),
             unasked: Rate::default(),
@@ -62,6 +71,35 @@ impl Budget {
         self.all_downloads = self.downloads.iter().map(|(_, it)| it.per_second).sum();
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
         self.rate = self.capacity.usable();
+    }
+
+    pub fn spending(&self, now: Duration) -> Spending {
+        let (bytes, at) = self.spent_lately;
+        let lately = bytes * (-(now - at).div_duration_f64(soundings::MOMENT)).exp();
+        Spending { rate: self.capacity.rate, all: self.spent, lately }
+    }
+
+    /// Takes up a `rate` that soundings have shown, without waiting for the next tick.
+    pub fn correct(&mut self, rate: f64) {
+        self.capacity.correct(rate);
+        self.rate = self.capacity.usable();
+    }
+
+    /// Soundings have found room for this `rate`. A link that is used up so soon after a lasting queue
+    /// is near its limit, and that queue may be too shallow for them.
+    pub fn on_room(&mut self, rate: f64) {
+        let is_used_up = self.delivered.per_second > USED_UP * self.capacity.rate;
+        if !is_used_up || self.capacity.since_full.as_secs_f64() > 1.5 * CAUTION {
+            self.correct(rate);
+        }
+    }
+
+    /// Makes chunks and downloads wait for so long a `time`.
+    pub fn pause(&mut self, now: Duration, time: Duration) {
+        self.paused_for += time;
+        self.chunks_until = self.chunks_until.max(now) + time;
+        self.paid_until = self.paid_until.max(now + time);
+        self.booked.per_second = self.booked.per_second.min(self.rate);
     }
 
     /// Whether the estimate is several times what the link has lately delivered.
@@ -140,6 +178,8 @@ impl Budget {
     }
 
     fn spend(&mut self, now: Duration, bytes: usize) {
+        self.spent += bytes as f64;
+        self.spent_lately = (self.spending(now).lately + bytes as f64, now);
         // Timers are a little late, and that time should not be lost.
         let start = self.paid_until.max(now.saturating_sub(2 * TURN));
         self.paid_until = start + Duration::from_secs_f64(bytes as f64 / self.rate);

@@ -23,6 +23,8 @@ pub(super) struct Capacity {
     pub seatless: Option<Seatless>,
     /// Up to this or [`UNTESTED`], the estimate grows without being tested.
     pub needed: f64,
+    /// Whether it holds back the sockets of over f peers, whose lost packets then keep it from being used up.
+    pub holds_sockets_back: bool,
     pub queue: Duration,
     /// How long ago there last was a queue. It is very long if there never was one.
     pub since_full: Duration,
@@ -30,6 +32,10 @@ pub(super) struct Capacity {
     pub are_peers_full: bool,
     /// What the link had shown before the present run of queues, and for how many more seconds that counts.
     before_run: (f64, f64),
+    /// The same for the estimate before soundings lowered it.
+    before_correction: (f64, f64),
+    /// For how many more seconds it grows only by what the link shows, since soundings have found its limit.
+    tested_for: f64,
     /// For how many seconds there has been no queue.
     clear_for: f64,
     full: Option<Full>,
@@ -82,10 +88,13 @@ impl Capacity {
             rate: UNTESTED,
             seatless: None,
             needed: 0.0,
+            holds_sockets_back: false,
             queue: Duration::ZERO,
             since_full: Duration::MAX,
             are_peers_full: false,
             before_run: (0.0, 0.0),
+            before_correction: (0.0, 0.0),
+            tested_for: 0.0,
             clear_for: 0.0,
             full: None,
         }
@@ -97,6 +106,8 @@ impl Capacity {
         let is_used_up = average > USED_UP * self.rate;
         self.queue = queue;
         self.before_run.1 -= seconds;
+        self.tested_for -= seconds;
+        self.before_correction.1 -= seconds;
         self.since_full = match queue > FULL {
             true => Duration::ZERO,
             false => self.since_full.saturating_add(Duration::from_secs_f64(seconds)),
@@ -106,13 +117,14 @@ impl Capacity {
             return;
         }
         if queue > FULL && self.full.is_none() {
+            self.tested_for = 0.0;
             let shown = if is_used_up { self.rate.min(BACK_OFF * average) } else { self.rate };
             let kept = if self.clear_for > BRIEF { shown } else { 0.0 };
             if self.clear_for > RUN.0 {
                 self.before_run = (shown, RUN.1);
             }
-            let delivery = Delivery::default();
-            self.full = Some(Full { seconds: 0.0, before: self.rate, kept, alone: 0.0, delivery });
+            let (before, delivery) = (self.highest_of_late(), Delivery::default());
+            self.full = Some(Full { seconds: 0.0, before, kept, alone: 0.0, delivery });
         }
         // The tick in which the queue has gone still belongs to it, and often has the rush.
         if let Some(full) = &mut self.full {
@@ -135,7 +147,10 @@ impl Capacity {
                     }
                     self.clear_for = 0.0;
                 }
-                None => self.grow(seconds, is_used_up),
+                None => {
+                    let is_held_low = self.holds_sockets_back && self.rate < UNTESTED;
+                    self.grow(seconds, is_used_up || is_held_low)
+                }
             }
         }
         self.rate = self.rate.clamp(CAPACITIES.0, CAPACITIES.1);
@@ -143,11 +158,45 @@ impl Capacity {
 
     fn grow(&mut self, seconds: f64, is_used_up: bool) {
         self.clear_for += seconds;
-        if is_used_up || self.rate < UNTESTED.max(self.needed) {
+        // A queue that never quite empties would slowly be taken for distance.
+        if self.clear_for < DREGS.1 && self.queue > DREGS.0 {
+            return;
+        }
+        if is_used_up || (self.rate < UNTESTED.max(self.needed) && self.tested_for <= 0.0) {
             let boldness =
                 if is_used_up { (self.clear_for / CAUTION - 0.5).clamp(0.0, 1.0) } else { 0.0 };
             self.rate *= (seconds * (GROWTH.0 + (GROWTH.1 - GROWTH.0) * boldness * boldness)).exp();
         }
+    }
+
+    /// Soundings have found the estimate no lower than the link's rate.
+    pub fn on_tight(&mut self) {
+        self.tested_for = soundings::TESTED_FOR;
+    }
+
+    /// Soundings have shown a new `rate`.
+    pub fn correct(&mut self, rate: f64) {
+        if rate < self.rate {
+            self.on_tight();
+            self.clear_for = 0.0;
+            self.before_run.1 = 0.0;
+            self.before_correction = (self.highest_of_late(), RUN.0);
+        }
+        self.rate = rate.clamp(CAPACITIES.0, CAPACITIES.1);
+    }
+
+    /// The queue for which it has fallen from this `rate` was none, unless stamps show one by now.
+    pub fn undo_correction(&mut self, rate: f64) {
+        if self.full.is_none() {
+            (self.rate, self.tested_for) = (self.rate.max(rate), 0.0);
+        }
+    }
+
+    /// Soundings take all of a queue for what was just sent, though sockets may be repeating what
+    /// they have lost. If the queue lasts, what the link delivers shows better how far it has fallen.
+    fn highest_of_late(&self) -> f64 {
+        let (before, seconds_left) = self.before_correction;
+        if seconds_left > 0.0 { before.max(self.rate) } else { self.rate }
     }
 
     /// The rate to spend now: the estimate, less what drains the queue.

@@ -13,6 +13,7 @@ use super::grants::Grants;
 use super::parameters::*;
 use super::per_peer::PerPeer;
 use super::queue::{self, Delay, Loss};
+use super::soundings::{Finding, Soundings};
 use super::stamp::Stamp;
 use super::unreported::Unreported;
 use super::uploads::{Upload, Uploads};
@@ -27,6 +28,12 @@ pub struct Pacing {
     down: Budget,
     /// What it sends besides chunks and downloads.
     votes: Rate,
+    soundings: Soundings,
+    /// The peers that are due an echo at once, and when the uplink will have paid for all echoes.
+    echoes: Vec<NodeId>,
+    echoes_paid_at: Duration,
+    /// When it has asked to be polled.
+    poll_at: Duration,
     uploads: Uploads,
     grants: Grants,
     ticked_at: Duration,
@@ -47,6 +54,8 @@ struct Path {
     /// What the next stamp reports.
     echo_us: Option<u32>,
     received: usize,
+    /// The delay of a stamp that has asked for an echo. That goes first.
+    asked_us: Option<u32>,
     unreported: Unreported,
     is_held_up: bool,
     stamped_at: Duration,
@@ -95,6 +104,10 @@ impl Default for Pacing {
             up: Budget::new(),
             down: Budget::new(),
             votes: Rate::default(),
+            soundings: Soundings::default(),
+            echoes: Vec::new(),
+            echoes_paid_at: Duration::ZERO,
+            poll_at: Duration::ZERO,
             uploads: Uploads::default(),
             grants: Grants::default(),
             ticked_at: Duration::ZERO,
@@ -137,6 +150,7 @@ impl Pacing {
         self.paths.remove(peer);
         self.up.forget(peer);
         self.down.forget(peer);
+        self.soundings.forget(peer);
         self.uploads.forget(peer);
         self.grants.reset(peer);
     }
@@ -169,12 +183,19 @@ impl Pacing {
         self.up.book(now, bytes + MESSAGE_OVERHEAD, is_chunk)
     }
 
-    /// A message that is no part of an upload has been written.
-    pub fn on_sent(&mut self, now: Duration, to: NodeId, bytes: usize, channel: Channel) {
+    /// The sum of the uplink's pauses. A chunk that has been booked waits for any further one too.
+    pub fn paused_for(&self) -> Duration {
+        self.up.paused_for
+    }
+
+    /// A message that is no part of an upload has been written. Says whether there is a reason to
+    /// [`poll`](Self::poll).
+    pub fn on_sent(&mut self, now: Duration, to: NodeId, bytes: usize, channel: Channel) -> bool {
         let bytes = bytes + MESSAGE_OVERHEAD;
         self.paths[to].unreported.bytes += reported(channel, bytes);
         self.votes.add(if channel == Channel::Chunks { 0 } else { bytes });
         self.up.charge(now, bytes);
+        self.soundings.due_at(now, self.up.spending(now)).is_some_and(|at| at < self.poll_at)
     }
 
     /// So many bytes of such a message have been read. They are its last if it `is_complete`.
@@ -213,11 +234,14 @@ impl Pacing {
     /// The stamp for a write to the control connection that happens now.
     pub fn stamp(&mut self, now: Duration, to: NodeId) -> Stamp {
         let path = &mut self.paths[to];
-        path.stamped_at = now;
+        let asked_us = path.asked_us.take();
+        if asked_us.is_none() {
+            path.stamped_at = now;
+        }
         let (downloaded, credit) = self.grants.counts(to);
         Stamp {
             sent_us: now.as_micros() as u32,
-            echo_us: path.echo_us.take(),
+            echo_us: asked_us.or_else(|| path.echo_us.take()),
             heavy_loss: path.overflows(),
             received: u32::try_from(mem::take(&mut path.received)).unwrap_or(u32::MAX),
             downloaded,
@@ -226,6 +250,8 @@ impl Pacing {
             pace_kb: (self.down.pace_of(to) / 1e3) as u32,
             is_busy: now < self.busy_until,
             is_full: self.up.capacity.queue.max(self.down.capacity.queue) > FULL,
+            asks_echo: self.soundings.on_stamp(now, to, self.up.spending(now).all),
+            is_answer: asked_us.is_some(),
         }
     }
 
@@ -238,8 +264,20 @@ impl Pacing {
         path.heavy_loss_back = stamp.heavy_loss;
         let least = path.echo_us.filter(|least| (least.wrapping_sub(delay) as i32) < 0);
         path.echo_us = least.or(Some(delay));
-        if let Some(echo) = stamp.echo_us {
-            path.out.add(now, echo);
+        match stamp.echo_us {
+            Some(echo) if stamp.is_answer => {
+                path.out.excess_of(echo).inspect(|queue| self.soundings.on_echo(from, *queue));
+            }
+            Some(echo) => path.out.add(now, echo),
+            None => {}
+        }
+        if stamp.asks_echo
+            && path.asked_us.replace(delay).is_none()
+            && self.echoes_paid_at <= now + soundings::SPAN
+        {
+            let cost = soundings::ECHO_BYTES / (soundings::ECHOES_SHARE * self.up.rate);
+            self.echoes_paid_at = self.echoes_paid_at.max(now) + Duration::from_secs_f64(cost);
+            self.echoes.push(from);
         }
         if path.out.has_jumped(&path.back) {
             (path.out, path.back) = Default::default();
@@ -251,7 +289,7 @@ impl Pacing {
         path.is_peer_full = stamp.is_full;
         path.pace = f64::from(stamp.pace_kb) * 1e3;
         path.busy_until = if stamp.is_busy { now + BUSY } else { now };
-        self.uploads.set_credit(from, stamp.credit)
+        self.uploads.set_credit(from, stamp.credit) || !self.echoes.is_empty()
     }
 
     /// The kernel has sent so many more packets of data to a peer, of which it had `lost` some before.
@@ -300,6 +338,7 @@ impl Pacing {
         if now >= self.ticked_at + TICK {
             self.tick(now, actions);
         }
+        actions.extend(self.echoes.drain(..).map(Action::Stamp));
         let mut deadline = self.ticked_at + TICK;
         while let Some(place) =
             self.uploads.next(|to| !self.paths[to].is_backlogged && has_room(to))
@@ -320,7 +359,60 @@ impl Pacing {
             actions.push(Action::Stamp(self.grants.take_turn(turn)));
             self.down.take_turn(now, turn.1 as usize);
         }
-        deadline
+        self.poll_at = self.sound(now, actions).map_or(deadline, |at| at.min(deadline));
+        self.poll_at
+    }
+
+    /// Sounds the uplink if that is due, and returns when it next is (rule B6).
+    fn sound(&mut self, now: Duration, actions: &mut Vec<Action>) -> Option<Duration> {
+        let spending = self.up.spending(now);
+        if now >= self.soundings.due_at(now, spending)? {
+            match self.soundings.judge(now, spending) {
+                Some(Finding::Room(rate)) => self.up.on_room(rate),
+                Some(Finding::Tight) => self.up.capacity.on_tight(),
+                Some(Finding::Full { rate, pause }) => {
+                    tracing::debug!(
+                        mbps = (rate / 125e3) as u64,
+                        ?pause,
+                        "soundings found a queue"
+                    );
+                    if self.soundings.begin_check(now, spending.rate) {
+                        let seats =
+                            self.seats.iter().filter(|it| self.paths[**it].is_near.is_some());
+                        let asked = seats.filter(|it| self.soundings.ask(now, **it));
+                        actions.extend(asked.copied().map(Action::Stamp));
+                    }
+                    let least = self.soundings.least_rate().max(2.0 * self.votes.per_second);
+                    self.up.correct(rate.max(least).min(spending.rate));
+                    self.up.pause(now, pause);
+                }
+                None => {}
+            }
+            actions.extend(self.soundings.sound(now, spending).map(Action::Stamp));
+        }
+        self.soundings.due_at(now, spending)
+    }
+
+    /// Chooses the neighbours, and undoes a fall that the seats have not confirmed.
+    fn review_soundings(&mut self, now: Duration, f: usize) {
+        let is_neighbour = |id: &NodeId| {
+            let Path { out, back, is_peer_full, .. } = &self.paths[*id];
+            !is_peer_full && out.round_trip(back).is_some_and(|it| it < soundings::NEAR)
+        };
+        // A queue that lasts is the business of the regular stamps.
+        let may_sound = self.down.capacity.seatless.is_none() && self.up.capacity.queue <= FULL;
+        self.soundings.neighbours =
+            self.seats.iter().copied().filter(|it| may_sound && is_neighbour(it)).collect();
+        let is_found_if = |silent_ones_have: bool| {
+            let has = |id: NodeId| self.soundings.confirms(id).unwrap_or(silent_ones_have);
+            let words = self.seats.iter().map(|id| (has(*id), self.paths[*id].is_peer_full));
+            !queue::overflow(words, f).is_zero()
+        };
+        let verdict = Some(is_found_if(false)).filter(|it| *it == is_found_if(true));
+        if let Some(rate) = self.soundings.end_check(now, verdict) {
+            tracing::debug!("the seats did not confirm a queue");
+            self.up.capacity.undo_correction(rate);
+        }
     }
 
     fn tick(&mut self, now: Duration, actions: &mut Vec<Action>) {
@@ -371,8 +463,11 @@ impl Pacing {
         self.down.capacity.needed = HEADROOM * self.down.unasked.per_second;
         let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
         self.up.capacity.are_peers_full = full_peers + f + 1 >= self.seats.len();
+        self.up.capacity.holds_sockets_back =
+            self.seated_paths().filter(|it| it.is_backlogged).count() > f;
         self.up.tick(seconds, up);
         self.down.tick(seconds, down);
+        self.review_soundings(now, f);
         if self.down.capacity.seatless.is_some() {
             // It asks other validators for each batch, and has no votes that their sockets could delay.
             self.down.peers = self.up.peers.min(self.grants.busy_sources() + seatless::NEWCOMERS);

@@ -48,6 +48,8 @@ pub const FLOOR: f64 = 0.6;
 pub const GROWTH: (f64, f64) = (0.1, 1.5);
 pub const CAUTION: f64 = 2.0;
 pub const USED_UP: f64 = 0.8;
+/// After a queue it does not grow while so much of that is left, for so many seconds at most.
+pub const DREGS: (Duration, f64) = (Duration::from_millis(4), 1.0);
 /// The estimate at the start, and of a link that nothing has tested for long.
 pub const UNTESTED: f64 = 200.0 * MBPS;
 /// That of a link without a queue grows to this many times its votes and chunks. A busy lane would
@@ -80,6 +82,43 @@ pub const LAGGARDS_TURN: u32 = 8;
 pub const CREDIT_ROUND_TRIPS: f64 = 2.5;
 /// TCP acknowledges a download with about this share of its bytes, on the uplink.
 pub const ACKNOWLEDGEMENTS: f64 = 1.0 / 32.0;
+
+/// Those of sounding the uplink.
+pub mod soundings {
+    use super::Duration;
+
+    /// A neighbour is a seat with a shorter round trip than this.
+    pub const NEAR: Duration = Duration::from_millis(50);
+    /// One is asked this often, while the last `MOMENT` has spent the share `BRISK` of the estimate.
+    pub const INTERVAL: Duration = Duration::from_millis(8);
+    pub const MOMENT: Duration = Duration::from_millis(16);
+    pub const BRISK: f64 = 1.0 / 3.0;
+    /// A finding takes the latest echoes of so many of them, or of both if there are only two.
+    pub const NEIGHBOURS: usize = 3;
+    /// An echo is awaited for this long, and remembered for that long.
+    pub const ECHO_WITHIN: Duration = Duration::from_millis(100);
+    pub const SPAN: Duration = Duration::from_millis(300);
+    /// No longer delay is a sign that there is no queue.
+    pub const CLEAR: Duration = Duration::from_millis(8);
+    /// Without one, the estimate grows by this share a second, while the last `TELLING` has
+    /// spent `USED_UP` of it.
+    pub const TELLING: Duration = Duration::from_millis(40);
+    pub const GROWTH: f64 = 1.0;
+    pub const USED_UP: f64 = 0.7;
+    /// One finding leaves at least this share of the estimate, and pauses the uplink for at most so long.
+    pub const DEEPEST_FALL: f64 = 0.25;
+    pub const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+    /// In seconds: for so long after a queue, an estimate that is not used up does not grow by itself.
+    pub const TESTED_FOR: f64 = 10.0;
+    /// The seats have this long to confirm it. Otherwise the neighbours are ignored for such a time.
+    pub const CHECK_WITHIN: Duration = Duration::from_millis(500);
+    pub const DISTRUST: (Duration, Duration) =
+        (Duration::from_millis(100), Duration::from_secs(16));
+    /// The echoes that peers ask for are sent at once while they take at most this share of the
+    /// uplink, averaged over `SPAN`. Each costs so many bytes.
+    pub const ECHOES_SHARE: f64 = 0.03;
+    pub const ECHO_BYTES: f64 = 110.0;
+}
 
 /// Those of a node without a seat.
 pub mod seatless {

@@ -82,6 +82,11 @@ impl Delay {
         self.0 = Some(Known { least, excess, at: now });
     }
 
+    /// The queue that one stamp with this delay has met.
+    pub fn excess_of(&self, delay_us: u32) -> Option<Duration> {
+        Some(Duration::from_micros((delay_us.wrapping_sub(self.0?.least) as i32).max(0) as u64))
+    }
+
     /// The round trip without queues, given the other direction. The clocks' offsets cancel.
     pub fn round_trip(&self, back: &Self) -> Option<Duration> {
         Some(Duration::from_micros(self.round_trip_us(back)?.max(0) as u64))

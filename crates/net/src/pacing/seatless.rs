@@ -50,7 +50,7 @@ impl Seatless {
             self.used_for = 0.0;
             rate.clamp(LEAST * self.best, self.best)
         } else {
-            let change = if self.mean > USED_UP * rate { seconds } else { -seconds };
+            let change = if average > USED_UP * rate { seconds } else { -seconds };
             self.used_for = (self.used_for + change).max(0.0);
             let rate = rate.max(self.before);
             let growth = (BOLDNESS * self.used_for).clamp(GROWTH.0, GROWTH.1);

@@ -25,6 +25,11 @@ pub struct Stamp {
     pub is_busy: bool,
     /// Whether the sender finds its own link full, which explains a queue on this path.
     pub is_full: bool,
+    /// Whether the sender wants this stamp's delay echoed at once. A release that does not know
+    /// this flag and the next ignores them, and is then never heard as a neighbour (rule B6).
+    pub asks_echo: bool,
+    /// Whether `echo_us` is that of the stamp which asked, and not the least of several.
+    pub is_answer: bool,
 }
 
 impl Stamp {
@@ -48,7 +53,9 @@ impl Stamp {
         bytes[Self::BYTES - 1] = u8::from(self.echo_us.is_some())
             | u8::from(self.is_busy) << 1
             | u8::from(self.heavy_loss) << 2
-            | u8::from(self.is_full) << 3;
+            | u8::from(self.is_full) << 3
+            | u8::from(self.asks_echo) << 4
+            | u8::from(self.is_answer) << 5;
         bytes
     }
 
@@ -67,6 +74,8 @@ impl Stamp {
             downloaded: word(6),
             is_busy: flags & 2 != 0,
             is_full: flags & 8 != 0,
+            asks_echo: flags & 16 != 0,
+            is_answer: flags & 32 != 0,
         }
     }
 }

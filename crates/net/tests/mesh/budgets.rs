@@ -76,6 +76,24 @@ async fn a_peer_over_its_rate_is_paused_on_that_channel_alone() {
     assert_eq!(listener.ordering.try_recv(), None);
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn the_kernel_takes_little_more_of_a_flood_than_the_peers_rate_allows() {
+    const BURST: usize = 40_000_000;
+    let roomy = Limits { queued_bytes: 2 * BURST, unprocessed_bytes: 100_000_000, ..GENEROUS };
+    let slow = Limits { bytes_per_second: 400_000, burst_bytes: BURST, ..roomy };
+    for channel in [Channel::Control, Channel::Chunks] {
+        let (dialer, listener) = pair(roomy, slow).await;
+        // It is read quickly at first, which would make the kernel's buffer grow.
+        let message = Bytes::from(vec![0; 100_000]);
+        (0..600).for_each(|_| dialer.mesh.send(LISTENER, channel, message.clone()));
+        let read = || listener.mesh.traffic(channel).bytes_received;
+        until(|| read() > BURST as u64 + 1_500_000).await;
+        let unread = dialer.mesh.traffic(channel).bytes_sent - read();
+        assert!(unread < 800_000, "{unread} bytes wait in the kernel");
+    }
+}
+
 #[tokio::test]
 async fn a_shunned_peer_loses_what_it_has_sent_and_has_no_connection_for_twenty_seconds() {
     let shuns = async |is_dialer: bool| {

@@ -123,7 +123,7 @@ fn no_stamps_in_any_order_of_events_cause_a_panic_or_an_unusable_rate() {
                 10..20 => pacing.expect(peer, bytes * rng.random_range(0..2)),
                 20..30 => pacing.on_part(now, peer, bytes),
                 30..35 => pacing.on_received(now, peer, bytes, channel, rng.random()),
-                35..40 => pacing.on_sent(now, peer, bytes, channel),
+                35..40 => _ = pacing.on_sent(now, peer, bytes, channel),
                 40..45 => pacing.on_packets(peer, any_count(rng), any_count(rng)),
                 45..50 => _ = pacing.stamp(now, peer),
                 _ => {

@@ -57,6 +57,8 @@ pub struct Link {
     pub flood: Duration,
     /// The bytes of downloads that have passed, with their headers.
     pub downloaded: usize,
+    /// The packets that it has dropped, of those that pacing sees.
+    pub dropped: usize,
     /// Each packet's length. One without a segment is traffic that pacing does not see.
     packets: VecDeque<(usize, Option<Segment>)>,
     bytes: usize,
@@ -71,6 +73,7 @@ impl Link {
             depth,
             flood: Duration::ZERO,
             downloaded: 0,
+            dropped: 0,
             packets,
             bytes: 0,
             allowance: 0.0,
@@ -83,7 +86,9 @@ impl Link {
 
     /// Says whether there was room for it.
     pub fn push(&mut self, segment: Segment) -> bool {
-        self.push_packet(segment.payload.wire_bytes(), Some(segment))
+        let fits = self.push_packet(segment.payload.wire_bytes(), Some(segment));
+        self.dropped += usize::from(!fits);
+        fits
     }
 
     pub fn push_unseen(&mut self, bytes: usize) {

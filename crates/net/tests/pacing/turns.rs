@@ -264,7 +264,7 @@ fn chunks_that_were_lost_with_their_connection_do_not_keep_the_estimate_down() {
 fn first_called_full(millis: u32, kb: fn(u32) -> (u32, u32)) -> Option<Duration> {
     const STEP_MS: u32 = 10;
     let mut pacing = pacing_among(4);
-    (1..4).for_each(|peer| pacing.on_sent(ms(0), id(peer), 2_000_000, Channel::Chunks));
+    (1..4).for_each(|peer| _ = pacing.on_sent(ms(0), id(peer), 2_000_000, Channel::Chunks));
     (1..millis / STEP_MS).map(|step| ms(u64::from(STEP_MS * step))).find(|&now| {
         let (sent_us, (downlink_kb, arriving_kb)) =
             (now.as_micros() as u32, kb(now.as_millis() as u32));
