@@ -129,6 +129,19 @@ fn bad_holders_next_door_cost_a_moment_once() {
 }
 
 #[test]
+fn the_slots_of_a_missed_block_are_not_as_old_as_the_last_block_of_an_idle_log() {
+    let mut cluster = Cluster::new(4);
+    cluster.grow(1, 10_000).run_for(seconds(10));
+    cluster[0].manner = Manner::Away;
+    for lane in [1, 2] {
+        cluster.disperse(lane, 10_000);
+        cluster.order();
+    }
+    cluster.bring_back(0);
+    assert_eq!(cluster[0].retriever.behind_since(), Some(cluster.now));
+}
+
+#[test]
 fn requests_lost_with_a_connection_are_made_again() {
     let mut cluster = Cluster::new(4);
     (1..4).for_each(|index| cluster[index].manner = Manner::Silent);

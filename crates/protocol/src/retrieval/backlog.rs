@@ -1,4 +1,7 @@
 //! How far the order has got, and for how long the slots before that have been waiting.
+//!
+//! A slot waits from when this node has learned of it. Retrieval is given only the newest block, so
+//! it misses some even of those that follow each other at once, and their age is unknown.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,9 +14,7 @@ const MARKS: usize = 1024;
 #[derive(Default)]
 pub struct Backlog {
     ordered: Slot,
-    /// When the newest block was seen.
-    seen: Option<Duration>,
-    /// Rising: the slots from this one to the next mark were ordered no earlier than this time.
+    /// Rising: the slots from this one to the next mark were learned of no earlier than this time.
     marks: VecDeque<(Slot, Duration)>,
 }
 
@@ -27,11 +28,8 @@ impl Backlog {
         if block.end_slot() <= self.ordered {
             return;
         }
-        if block.first_slot > self.ordered {
-            self.marks.push_back((self.ordered, self.seen.unwrap_or(now)));
-        }
-        self.marks.push_back((block.first_slot, now));
-        (self.ordered, self.seen) = (block.end_slot(), Some(now));
+        self.marks.push_back((self.ordered, now));
+        self.ordered = block.end_slot();
         if self.marks.len() > MARKS {
             self.marks = self.marks.iter().copied().step_by(2).collect();
         }
