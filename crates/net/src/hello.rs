@@ -27,7 +27,7 @@ use crate::Channel;
 /// The wire versions that this release speaks (rule J3). A change to the framing or to a message raises
 /// the end. The start may rise only to the end of the release before, so that upgrades can roll, unless
 /// the two releases share no protocol and so never run one epoch together.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 7..=7;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 7..=8;
 
 const MAGIC: &[u8; 4] = b"TLOG";
 const TAIL_BYTES: RangeInclusive<u16> = 75..=1024;

@@ -35,6 +35,7 @@ impl Outlet {
         let mut outbox = self.mesh.outbox();
         step.now.drain(..).for_each(|outgoing| self.post(&mut outbox, step.epoch, outgoing));
         for (validator, request) in step.to_feeds.drain(..) {
+            let request = request.in_version(self.mesh.wire_version(validator));
             outbox.send(validator, Channel::Control, request.to_wire(step.epoch), Urgency::Prompt);
         }
     }

@@ -169,7 +169,7 @@ impl Driver {
     }
 }
 
-fn who(peer: Peer) -> Who {
+pub(super) fn who(peer: Peer) -> Who {
     match peer {
         Peer::Validator(seat) => Who::Seat(seat),
         Peer::Mirror(id) => Who::Node(id),

@@ -17,7 +17,7 @@ use tidelog_core::{
 use tidelog_protocol::retrieval::{Certified, Entry, Evidence, Fetched, Outcome, Storage, Task};
 use tidelog_protocol::wire::dealing::Ordered;
 use tidelog_protocol::wire::retrieval::{
-    Answer, BatchName, FULL_BLOCKS_BYTES, Form, Holding, Question, Recoded, share_weight,
+    Answer, BatchName, Form, Holding, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
 use tidelog_store::{Accused, Held, Judged, LogEntry, Store};
@@ -273,20 +273,7 @@ impl LogStores {
                 };
                 Answer::Holdings(names.into_iter().map(holding).collect::<Option<_>>()?)
             }
-            Question::Blocks { first, last } => {
-                let (mut blocks, mut bytes) = (Vec::new(), 0);
-                for full in
-                    (first.0..=last.0).rev().map_while(|n| self.stored_block(BlockNumber(n)))
-                {
-                    let full = FullBlock { decision: Default::default(), ..(*full).clone() };
-                    bytes += codec::encode(&full).len();
-                    blocks.push(full);
-                    if bytes >= FULL_BLOCKS_BYTES {
-                        break;
-                    }
-                }
-                (!blocks.is_empty()).then_some(Answer::Blocks(blocks))?
-            }
+            Question::Blocks { first, last } => self.blocks(first, last, true),
             Question::BlockHash(number) => {
                 Answer::BlockHash(self.stored_block(number)?.block.hash())
             }
@@ -295,6 +282,17 @@ impl LogStores {
                 Answer::Leaf(or_later(log.leaf(slot))?, path)
             }
         })
+    }
+
+    /// The answer about these blocks, for a peer that `can_complete` abridged ones or not.
+    pub(super) fn blocks(
+        &self,
+        first: BlockNumber,
+        last: BlockNumber,
+        can_complete: bool,
+    ) -> Answer {
+        let blocks = (first.0..=last.0).rev().map_while(|it| self.stored_block(BlockNumber(it)));
+        Answer::of_blocks(blocks, can_complete)
     }
 
     fn stored_block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {

@@ -7,12 +7,14 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, Sender};
 use tidelog_core::Slot;
 use tidelog_net::Mesh;
-use tidelog_protocol::retrieval::{Event, Input, Job, Storage, Task};
+use tidelog_protocol::retrieval::{Event, Input, Job, Outcome, Storage, Task};
+use tidelog_protocol::wire::ABRIDGES_FROM;
+use tidelog_protocol::wire::retrieval::Question;
 use tidelog_store::Maintenance;
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::bucket_turns::BucketTurns;
-use super::driver::Host;
+use super::driver::{Host, who};
 use super::log_stores::LogStores;
 use super::reader::Shared;
 use super::threads::{Threads, keeping_threads};
@@ -47,8 +49,9 @@ impl Workers {
             let (queue, jobs) = crossbeam_channel::unbounded();
             for _ in 0..size {
                 let (jobs, stores, done) = (jobs.clone(), stores.clone(), done.clone());
-                let archive = archive.clone();
-                threads.spawn(name, move || work(&jobs, archive.as_ref(), &stores, &done))?;
+                let (archive, mesh) = (archive.clone(), mesh.clone());
+                threads
+                    .spawn(name, move || work(&jobs, archive.as_ref(), &stores, &mesh, &done))?;
             }
             io::Result::Ok(queue)
         };
@@ -101,12 +104,20 @@ fn work(
     jobs: &Receiver<Job>,
     archive: Option<&Sender<Job>>,
     stores: &LogStores,
+    mesh: &Mesh,
     done: &UnboundedSender<Input>,
 ) {
+    let perform = |task| match task {
+        Task::Serve(peer, Question::Blocks { first, last }) => {
+            let can_complete = mesh.wire_version(who(peer)) >= Some(ABRIDGES_FROM);
+            Outcome::Served(peer, stores.blocks(first, last, can_complete))
+        }
+        task => stores.perform(task),
+    };
     for job in jobs {
         let is_stopped = match archive {
             Some(archive) if stores.waits_for_archive(job.task()) => archive.send(job).is_err(),
-            _ => done.send(job.run(|task| stores.perform(task))).is_err(),
+            _ => done.send(job.run(perform)).is_err(),
         };
         if is_stopped {
             break;

@@ -10,10 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidelog_core::{BlockNumber, Digest, FullBlock, Thresholds, ValidatorId};
+use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, Thresholds, ValidatorId};
 
 use super::acks::Acked;
 use crate::timer::Timer;
+use crate::wire::FeedRequest;
+use crate::wire::abridged::complete;
 
 /// How many acked blocks are fetched at once. One more pushes out the second oldest, so that the
 /// oldest is sure to come, however slow the link.
@@ -52,6 +54,9 @@ struct Fetch {
     /// How often the wait has run out, and when it does next.
     timeouts: u32,
     timeout: Duration,
+    /// Whether an answer was false. The cause may be the mirror's own table of accounts, as after a
+    /// fork, so the block is then asked for with all rows.
+    is_doubted: bool,
 }
 
 pub(super) struct Blocks {
@@ -83,8 +88,8 @@ impl Blocks {
         is_due
     }
 
-    /// Starts on a block whose acks are complete.
-    pub fn want(&mut self, now: Duration, number: BlockNumber, acked: &Acked) {
+    /// Starts on a block after the `head` whose acks are complete.
+    pub fn want(&mut self, now: Duration, head: &FullBlock, number: BlockNumber, acked: &Acked) {
         let early = self.early.remove(&number);
         let awaited = early.iter().filter(|it| it.block.is_none()).map(|it| it.asked);
         let awaited = BTreeMap::from_iter(awaited);
@@ -97,9 +102,10 @@ impl Blocks {
             to_ask: 0,
             timeouts: 0,
             timeout: now,
+            is_doubted: false,
         });
         if let Some(Early { asked: (from, _), block: Some(full) }) = early {
-            self.handle_block(now, from, full);
+            self.handle_block(now, head, from, full);
         }
         if self.fetches.len() > AT_ONCE
             && let Some(&second) = self.fetches.keys().nth(1)
@@ -114,7 +120,13 @@ impl Blocks {
     }
 
     /// Keeps `full` if it is the block that was acked, or until that can be told.
-    pub fn handle_block(&mut self, now: Duration, from: ValidatorId, full: FullBlock) {
+    pub fn handle_block(
+        &mut self,
+        now: Duration,
+        head: &FullBlock,
+        from: ValidatorId,
+        full: FullBlock,
+    ) {
         let (number, source) = (full.block.number, &mut self.sources[from.index()]);
         let is_owed = |it: &&mut Early| it.asked.0 == from && it.block.is_none();
         if let Some(early) = self.early.get_mut(&number).filter(is_owed) {
@@ -122,12 +134,15 @@ impl Blocks {
         } else if let Some(fetch) = self.fetches.get_mut(&number).filter(|it| it.block.is_none())
             && let Some(asked_at) = fetch.awaited.remove(&from)
         {
+            let full =
+                if fetch.is_doubted && full.is_consistent() { full } else { complete(full, head) };
             if full.block.hash() == fetch.hash && full.is_consistent() {
                 source.took = now - asked_at;
                 // The hash does not cover the decision, so the sender could have put anything there.
                 fetch.block = Some(Arc::new(FullBlock { decision: Bytes::new(), ..full }));
             } else {
                 (source.rests_until, fetch.to_ask) = (now + REST.1, fetch.to_ask + 1);
+                fetch.is_doubted = true;
             }
         }
     }
@@ -151,8 +166,8 @@ impl Blocks {
         fetch.block
     }
 
-    /// Whom to ask now, and for which block.
-    pub fn poll(&mut self, timer: &mut Timer) -> Vec<(ValidatorId, BlockNumber)> {
+    /// Whom to ask now, and for what. The mirror's newest block ends at slot `ordered`.
+    pub fn poll(&mut self, ordered: Slot, timer: &mut Timer) -> Vec<(ValidatorId, FeedRequest)> {
         let (now, mut due) = (timer.now, Vec::new());
         let source = |id: &ValidatorId| self.sources[id.index()];
         for (number, fetch) in self.fetches.iter_mut().filter(|(_, it)| it.block.is_none()) {
@@ -173,9 +188,10 @@ impl Blocks {
                 timer.reached(fetch.timeout);
             }
             let count = std::mem::take(&mut fetch.to_ask).min(fetch.unasked.len());
+            let since = if fetch.is_doubted { Slot(0) } else { ordered };
             for id in fetch.unasked.drain(..count) {
                 fetch.awaited.entry(id).or_insert(now);
-                due.push((id, *number));
+                due.push((id, FeedRequest::Abridged(*number, since)));
             }
         }
         due

@@ -7,16 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tidelog_core::merkle::Tree;
-use tidelog_core::{
-    Block, BlockNumber, Digest, Epoch, FullBlock, Mirrors, NodeId, Signer, Slot, codec,
-};
+use tidelog_core::{Block, BlockNumber, Digest, Epoch, Mirrors, NodeId, Signer, Slot, codec};
 
 use crate::rate_limiter::RateLimiter;
 use crate::step::{Event, Input, Ordering, Step, Storage, Summary, Ticket};
+use crate::wire::abridged::abridge;
 use crate::wire::{FEED_BYTES_PER_S, FeedAnswer, FeedRequest, SharedBarrier};
 
 /// A mirror may spend this much time's worth of its share on blocks at once. As much again is kept
@@ -108,6 +106,10 @@ impl Feed {
         let ack_on = |number| Some(ack(self.signer.as_deref()?, &block(number)?.block));
         let handovers = self.epoch.as_ref().map_or(&[][..], |it| &it.handovers);
         let has_budget = subscriber.budget.ready_at() <= now;
+        let block_since = |number, since| match has_budget.then(|| block(number)).flatten() {
+            Some(full) => FeedAnswer::Block(abridge(&full, since).into()),
+            None => FeedAnswer::NoBlock(number),
+        };
         let answer = match request {
             FeedRequest::Barrier(challenge) => {
                 subscriber.challenge = Some(challenge);
@@ -123,11 +125,8 @@ impl Feed {
                 proof.filter(|_| has_budget).cloned().map(FeedAnswer::Proof)
             }
             FeedRequest::Ack(number) => ack_on(number),
-            FeedRequest::Block(number) => {
-                let full = has_budget.then(|| block(number)).flatten();
-                let bare = full.map(|it| FullBlock { decision: Bytes::new(), ..(*it).clone() });
-                Some(bare.map_or(FeedAnswer::NoBlock(number), |it| FeedAnswer::Block(it.into())))
-            }
+            FeedRequest::Block(number) => Some(block_since(number, Slot(0))),
+            FeedRequest::Abridged(number, since) => Some(block_since(number, since)),
         };
         let bytes = REQUEST_BYTES + answer.as_ref().map_or(0, |it| codec::encode(it).len());
         subscriber.budget.spend(now, bytes);

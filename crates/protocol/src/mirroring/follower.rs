@@ -115,8 +115,8 @@ impl Follower {
         self.step.entered = Some(epoch);
     }
 
-    fn head(&self) -> &FullBlock {
-        self.recent.back().expect("there is always a head")
+    fn head(&self) -> Arc<FullBlock> {
+        self.recent.back().expect("there is always a head").clone()
     }
 
     fn send(&mut self, to: impl IntoIterator<Item = ValidatorId>, request: FeedRequest) {
@@ -134,10 +134,12 @@ impl Follower {
                 if let Some(acked) = self.acks.add(self.now, number, hash, ack) {
                     self.on_acked(number, &acked);
                 } else if self.blocks.asks_early(self.now, self.head().block.number, from, number) {
-                    self.send([from], FeedRequest::Block(number));
+                    self.send([from], FeedRequest::Abridged(number, self.head().block.end_slot()));
                 }
             }
-            FeedAnswer::Block(full) => self.blocks.handle_block(self.now, from, *full),
+            FeedAnswer::Block(full) => {
+                self.blocks.handle_block(self.now, &self.head(), from, *full)
+            }
             FeedAnswer::NoBlock(number) => self.blocks.handle_refusal(self.now, from, number),
             FeedAnswer::Barrier(barrier) => self.barriers.handle_answer(from, barrier),
         }
@@ -145,7 +147,7 @@ impl Follower {
 
     fn on_acked(&mut self, number: BlockNumber, acked: &Acked) {
         if number > self.head().block.number {
-            self.blocks.want(self.now, number, acked);
+            self.blocks.want(self.now, &self.head(), number, acked);
         } else if self.is_contradicted(number, acked.hash) {
             return;
         } else if number == self.head().block.number {
@@ -276,9 +278,7 @@ impl Ordering for Follower {
         for (number, to) in self.acks.poll(timer) {
             self.send(to.iter(), FeedRequest::Ack(number));
         }
-        for (to, number) in self.blocks.poll(timer) {
-            self.send([to], FeedRequest::Block(number));
-        }
+        self.step.to_feeds.extend(self.blocks.poll(ordered, timer));
         if let Some((challenge, to)) = self.barriers.poll(timer) {
             self.send(to.iter(), FeedRequest::Barrier(challenge));
         }

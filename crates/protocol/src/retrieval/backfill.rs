@@ -16,6 +16,7 @@ use super::requests::Check;
 use super::step::{Step, Storage, Task};
 use super::ticket::Ticket;
 use crate::timer::Timer;
+use crate::wire::abridged::complete;
 use crate::wire::retrieval::Answer;
 
 /// A long gap is filled this many blocks at a time, divided by n. That is a few megabytes.
@@ -152,15 +153,18 @@ impl Backfill {
 /// The blocks, oldest first, if they are the chain that ends at `anchor`.
 fn chain(anchor: &Anchor, blocks: Vec<FullBlock>) -> Option<Vec<Arc<FullBlock>>> {
     let mut hash = anchor.hash;
-    let mut chain = Vec::new();
-    for full in blocks {
-        if full.block.hash() != hash || full.block.number < anchor.first || !full.is_consistent() {
+    for FullBlock { block, .. } in &blocks {
+        if block.hash() != hash || block.number < anchor.first {
             return None;
         }
-        hash = full.block.parent;
-        // The hash does not cover the decision, so a peer could have put anything there.
-        chain.push(Arc::new(FullBlock { decision: Bytes::new(), ..full }));
+        hash = block.parent;
     }
-    chain.reverse();
+    let mut chain = Vec::<Arc<FullBlock>>::new();
+    for full in blocks.into_iter().rev() {
+        let full = chain.last().into_iter().fold(full, |full, parent| complete(full, parent));
+        // The hash does not cover the decision, so a peer could have put anything there.
+        let full = FullBlock { decision: Bytes::new(), ..full };
+        chain.push(Some(full).filter(FullBlock::is_consistent)?.into());
+    }
     (!chain.is_empty()).then_some(chain)
 }

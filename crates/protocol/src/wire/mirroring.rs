@@ -12,6 +12,7 @@ use tidelog_core::{
     BlockNumber, Digest, FullBlock, Handover, Mirrors, Quota, Signature, Slot, Thresholds, codec,
 };
 
+use super::abridged::ABRIDGES_FROM;
 use super::message::{Channel, Unheard, largest_handover};
 
 /// The bytes a second that all mirrors together may draw from one validator's feed. Only the acks on
@@ -34,6 +35,9 @@ pub enum FeedRequest {
     Barrier(Digest),
     /// Send me what has ended this epoch.
     WantProof(u64),
+    /// Send me this block, with only those rows of accounts that have changed since this slot. It is
+    /// new in wire version 8.
+    Abridged(BlockNumber, Slot),
 }
 
 /// What a validator tells a mirror, of which nothing is believed until it is checked.
@@ -41,7 +45,7 @@ pub enum FeedRequest {
 pub enum FeedAnswer {
     /// My order ack on the block with this number and hash.
     Ack(BlockNumber, Digest, Signature),
-    /// A block that you asked for, without its decision.
+    /// A block that you asked for, without its decision and the rows that you have.
     Block(Box<FullBlock>),
     /// I lack this block, or have sent you too much lately. Ask another.
     NoBlock(BlockNumber),
@@ -79,6 +83,14 @@ impl FeedRequest {
     /// The request in `bytes`, if it is to be read in `epoch`.
     pub fn from_wire(bytes: &[u8], epoch: u64) -> Result<Self, Unheard> {
         read_in(bytes, epoch, Self::spans_epochs)
+    }
+
+    /// What a validator that speaks this wire `version` is sent in its place.
+    pub fn in_version(self, version: Option<u16>) -> Self {
+        match self {
+            Self::Abridged(number, _) if version < Some(ABRIDGES_FROM) => Self::Block(number),
+            request => request,
+        }
     }
 
     /// Whether it is read in every epoch, since it serves to bring the mirror into the newest.

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is believed until the rules have checked it.
 
+pub(crate) mod abridged;
 mod agreement;
 mod batch_name;
 mod cut;
@@ -17,6 +18,7 @@ mod record;
 mod recovery;
 pub mod retrieval;
 
+pub use abridged::ABRIDGES_FROM;
 pub use agreement::{
     AgreementMessage, ElectedCertificate, Proposal, QuorumCertificate, Round, ViewChange,
     ViewChangeCertificate, ViewMessage,

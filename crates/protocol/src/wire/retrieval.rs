@@ -1,6 +1,7 @@
 //! Retrieval's messages, which travel on the Bulk channel.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use tidelog_core::{
     Slot, Thresholds, ValidatorId, chunk_size, codec,
 };
 
+use super::abridged::abridge;
 pub use super::batch_name::BatchName;
 use super::dealing::{Deal, MESSAGE_ITEMS, Report};
 
@@ -198,7 +200,8 @@ pub struct Part {
 pub enum Answer {
     /// One holding for each slot that was named.
     Holdings(#[serde(deserialize_with = "codec::at_most::<REQUEST_SLOTS, _, _>")] Vec<Holding>),
-    /// Consecutive blocks, newest first.
+    /// Consecutive blocks, newest first. All but the oldest may lack the rows of accounts that they
+    /// have not changed.
     Blocks(#[serde(deserialize_with = "codec::at_most::<ANSWER_BLOCKS, _, _>")] Vec<FullBlock>),
     /// The hash of the block.
     BlockHash(Digest),
@@ -219,6 +222,23 @@ enum Opening {
 }
 
 impl Answer {
+    /// As many of these consecutive `blocks`, newest first, as fit. Unless the asker `can_complete`
+    /// them, each has its whole table of accounts.
+    pub fn of_blocks(blocks: impl Iterator<Item = Arc<FullBlock>>, can_complete: bool) -> Self {
+        let (mut blocks, mut answer, mut bytes) = (blocks.peekable(), Vec::new(), 0);
+        while let Some(full) = blocks.next() {
+            let abridged =
+                abridge(&full, if can_complete { full.block.first_slot } else { Slot(0) });
+            bytes += codec::encode(&abridged).len();
+            if bytes >= FULL_BLOCKS_BYTES || blocks.peek().is_none() {
+                answer.push(abridge(&full, Slot(0)));
+                return Self::Blocks(answer);
+            }
+            answer.push(abridged);
+        }
+        Self::Nothing
+    }
+
     /// The answer in `bytes`. Nothing is allocated unless its kind and its count fit the `question`.
     pub(crate) fn decode(bytes: &[u8], question: &Question) -> Option<Self> {
         let fits = match (codec::decode_start(bytes).ok()?, question) {

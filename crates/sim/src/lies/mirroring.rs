@@ -107,7 +107,7 @@ impl LyingFeed {
 
 impl Ordering for LyingFeed {
     fn handle(&mut self, now: Duration, input: Input) {
-        if let Input::FromMirror { from, request: FeedRequest::Block(number) } = input
+        if let Input::FromMirror { from, request: FeedRequest::Abridged(number, _) } = input
             && let Some(rival) = self.rival.clone().filter(|it| it.block.number == number)
         {
             return self.held.push_front((now, from, FeedAnswer::Block(rival.into())));

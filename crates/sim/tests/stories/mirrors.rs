@@ -274,3 +274,39 @@ fn every_disk_is_replaced_among_lying_mirrors_and_a_new_mirror_still_reads_every
     cluster.wipe_mirror(9, Slot(0)).start_mirror(9).run_until_mirrored();
     assert!(cluster.invalid_slots().len() > 10);
 }
+
+/// The bytes that a mirror is fed for each block, and that it fetches for each that it has missed,
+/// once so many `accounts` have paid.
+fn bytes_for_a_block(accounts: u16) -> [usize; 2] {
+    let mut cluster = Cluster::of(shape(4, 1, 0).with_payers(accounts));
+    let pay = |cluster: &mut Cluster, gateway, key| {
+        while !cluster.run_for(SECOND / 10).pay(gateway, key) {}
+    };
+    let gateways = Vec::from_iter((0..accounts).map(|it| cluster.start_gateway(it, it % 4)));
+    (0..).zip(&gateways).for_each(|(key, it)| _ = cluster.pay(*it, key));
+    (0..).zip(&gateways).for_each(|(key, it)| pay(&mut cluster, *it, key));
+    gateways[1..].iter().for_each(|it| _ = cluster.stop_gateway(*it));
+    [false, true].map(|is_missed| {
+        let first = cluster.run_until_mirrored().mirror_summary(4).block;
+        if is_missed {
+            cluster.kill_mirror(4);
+        }
+        cluster.take_mirror_traffic();
+        (0..60).for_each(|key| {
+            pay(&mut cluster, gateways[0], 1000 * (1 + u32::from(is_missed)) + key)
+        });
+        if is_missed {
+            cluster.start_mirror(4);
+        }
+        let blocks = cluster.run_until_mirrored().mirror_summary(4).block.0 - first.0;
+        let traffic = cluster.take_mirror_traffic().into_iter().filter(|it| it.0.1.is_mirror());
+        traffic.map(|(_, it)| it.feed + it.bulk).sum::<usize>() / blocks as usize
+    })
+}
+
+#[test]
+fn a_block_costs_a_mirror_no_more_bytes_once_many_accounts_have_paid() {
+    let [few, many] = [1, 40].map(bytes_for_a_block);
+    println!("{few:?} bytes with one account, and {many:?} with 40");
+    assert!(few.iter().zip(many).all(|(few, many)| many < few + 500), "{few:?}, {many:?}");
+}
