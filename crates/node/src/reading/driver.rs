@@ -136,11 +136,15 @@ impl Driver {
     fn step(&mut self, start: Instant) {
         let step = self.retriever.poll(start.elapsed(), self.host.storage());
         let mut outbox = self.mesh.outbox();
-        for (peer, envelope) in &step.sends {
+        for (peer, mut envelope) in step.sends {
+            if let Message::Reports(reports) = &mut envelope.message {
+                let version = self.mesh.wire_version(who(peer));
+                reports.retain(|it| it.is_in_version(version));
+            }
             // Pacing would slow deals down just when a shard's link is full.
             let is_deal = matches!(envelope.message, Message::Deals(_) | Message::Reports(_));
             let channel = if is_deal { Channel::Control } else { Channel::Bulk };
-            outbox.send(who(*peer), channel, codec::encode(envelope), Urgency::Prompt);
+            outbox.send(who(peer), channel, codec::encode(&envelope), Urgency::Prompt);
         }
         drop(outbox);
         step.transfers.into_iter().for_each(|transfer| self.transfer(transfer));

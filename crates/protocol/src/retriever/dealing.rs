@@ -12,7 +12,7 @@ use std::time::Duration;
 use tidelog_core::{Header, NodeId, Peer, Slot};
 
 use super::state::Retriever;
-use crate::policy::parameters::retrieval::dealing::HEARTBEAT;
+use crate::policy::parameters::retrieval::dealing::{HEARTBEAT, ROUND};
 use crate::policy::retrieval::Dealer;
 use crate::retrieval::{Event, Storage, Task};
 use crate::timer::Timer;
@@ -115,6 +115,10 @@ impl Retriever {
             // It forgets its deals when the number of seats changes.
             let generation = stored.generation.wrapping_add(self.sizes.all().count() as u64);
             reports.push(Report::Standing(Standing { epoch: self.epoch, generation, ..stored }));
+        }
+        if timer.now >= self.load_at || !reports.is_empty() {
+            self.load_at = timer.now + ROUND;
+            reports.push(Report::Load(self.policy.load()));
         }
         for reports in reports.chunks(MESSAGE_ITEMS) {
             self.step.send(coordinator, Message::Reports(reports.to_vec()));

@@ -49,6 +49,8 @@ pub struct Retriever {
     /// At a shard: what to tell its coordinator in the next poll, and when to say how it is doing.
     pub(super) reports: Vec<Report>,
     pub(super) report_at: Duration,
+    /// From when on a poll tells it of the load, even with nothing else to report.
+    pub(super) load_at: Duration,
     /// The slots that readers want, until the next poll.
     pub(super) recalls: Vec<Range<Slot>>,
     /// The unclean slots whose chunks are wanted, until the next poll.
@@ -118,6 +120,7 @@ impl Retriever {
             dealer: None,
             reports: Vec::new(),
             report_at: Duration::ZERO,
+            load_at: Duration::ZERO,
             recalls: Vec::new(),
             evidence_recalls: Vec::new(),
             is_repair_due: false,

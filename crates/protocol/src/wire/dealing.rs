@@ -87,6 +87,24 @@ pub enum Report {
         Range<Slot>,
         #[serde(deserialize_with = "codec::at_most::<SURVEY_SLOTS, _, _>")] Vec<Slot>,
     ),
+    /// It comes with all other reports, and often by itself while chunks arrive.
+    Load(Load),
+}
+
+impl Report {
+    /// Whether a coordinator that speaks this wire `version` knows it.
+    pub fn is_in_version(&self, version: Option<u16>) -> bool {
+        !matches!(self, Self::Load(_)) || version >= Some(8)
+    }
+}
+
+/// How a shard's downloads are going.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Load {
+    /// How fast it expects to download.
+    pub bytes_per_s: u64,
+    /// The bytes that have come of the batches that still lack chunks.
+    pub arrived: u64,
 }
 
 /// How a shard is doing.

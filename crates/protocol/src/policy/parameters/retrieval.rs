@@ -87,18 +87,22 @@ pub mod prefetch {
     pub const BUSY_ROUND: Duration = Duration::from_millis(80);
     /// While the link has room, this share of k is asked for beyond k: one chunk at 32 validators, and two at 128.
     pub const SPARES: f64 = 0.05;
-    /// It has none if it is busy, and over a third of the sources show a longer queue than this.
+    /// It has plenty while less than this part of its budget comes.
+    pub const TIGHT: f64 = 0.7;
+    /// Beyond that, it has none if over a quarter of the sources show a longer queue than this.
     pub const FULL: Duration = Duration::from_millis(60);
-    /// Without room the spare chunks go one by one within the first time, and with room they return within the second.
+    /// Without room the spare chunks go one by one within this time.
     pub const SPARES_GO: Duration = Duration::from_millis(400);
-    pub const SPARES_RETURN: Duration = Duration::from_secs(20);
+    /// They return within the first time on a link with plenty of room, and otherwise within the second.
+    pub const SPARES_RETURN: (Duration, Duration) =
+        (Duration::from_secs(2), Duration::from_secs(20));
     /// No further batch is begun while what is asked for takes the link this much longer than a usual round trip.
     pub const QUEUE: Duration = Duration::from_millis(300);
     /// A chunk is counted on for so many times its source's distance and the queue that all sources share, and `SLACK` more.
     pub const PATIENCE: (f64, f64) = (1.25, 3.0);
-    /// Time in a source's queue counts this many times as much as distance. A queue shows a full uplink, which
-    /// the source's own firm needs for its payments.
-    pub const QUEUE_WEIGHT: u32 = 4;
+    /// A queue that a source does not share with the others counts so many more times. It shows a liar, or a
+    /// full uplink, which the source's own firm needs for its payments.
+    pub const QUEUE_WEIGHT: u32 = 2;
     /// Delays that differ by less than this count as alike.
     pub const SLACK: Duration = Duration::from_millis(50);
     /// For about how long it is remembered that a source had a queue.
@@ -136,20 +140,15 @@ pub mod dealing {
     pub const REPAIR_BYTES: f64 = 128e3;
     /// In seconds a second: how fast that least time is forgotten.
     pub const UNQUEUED_DRIFT: f64 = 0.002;
-    /// In seconds: how long a shard's rate is remembered, and for how much of that `FIRST_RATE` counts.
-    pub const MEMORY: (f64, f64) = (1.0, 0.05);
-    /// In bytes a second: what is expected of a shard that has been idle.
-    pub const FIRST_RATE: f64 = 4e6;
-    /// The same for one that has just restarted, whose connections are slow at first.
-    pub const RESTARTED_RATE: f64 = 0.5e6;
-    /// A shard that is given little shows a low rate, however fast its link. So while it is below the mean
-    /// and takes no longer than usual, its batches count this many times.
-    pub const ENCOURAGEMENT: f64 = 1.5;
-    /// In seconds of its rate: how much a shard may owe. A batch is owed until its last chunk comes, which
-    /// takes over a second from busy validators, and the link must have other work meanwhile.
-    pub const AHEAD: f64 = 2.5;
-    /// In bytes: the least and the most that it may owe, whatever its rate.
-    pub const AHEAD_BYTES: (f64, f64) = (2e6, 128e6);
+    /// In bytes a second: what is expected of a shard that has reported no rate.
+    pub const UNREPORTED_RATE: f64 = 12e6;
+    /// In seconds: shards whose times for a batch differ by no more than this count as alike.
+    pub const ALIKE: f64 = 0.05;
+    /// A shard is dealt more while what it lacks takes its link less than so many seconds. That is
+    /// about as much as it asks for at once.
+    pub const AHEAD: f64 = 0.8;
+    /// And while its unfinished batches fill at most half of its download buffer.
+    pub const MOST_OWED_BYTES: usize = 128_000_000;
     /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.
     pub const GONE: Duration = Duration::from_secs(10);
     /// How long the shards get to list their slots while new ones wait for that.

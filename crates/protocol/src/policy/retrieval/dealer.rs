@@ -171,6 +171,7 @@ impl Dealer {
         (shard.heard_at, shard.is_gone) = (now, false);
         match report {
             Report::Standing(standing) => self.handle_standing(from, *standing),
+            Report::Load(load) => shard.load = Some(*load),
             Report::Fetched(name) => self.handle_done(now, from, *name, false),
             Report::Kept(leaf) => self.handle_kept(now, from, leaf),
             Report::Holds(slots, held) => self.surveys.handle_holds(from, slots, held),
@@ -189,9 +190,6 @@ impl Dealer {
     fn handle_standing(&mut self, from: NodeId, standing: Standing) {
         let before = self.shards.get_mut(&from).and_then(|it| it.standing.replace(standing));
         if before.is_none_or(|it| it.generation != standing.generation) {
-            if before.is_some() {
-                self.shards.entry(from).and_modify(Shard::restart);
-            }
             self.surveys.is_audit_due = true;
             self.surveys.uncounted.end = self.surveys.uncounted.end.max(standing.end);
             self.handle_connected(from);
@@ -209,7 +207,6 @@ impl Dealer {
 
     /// `from` has fetched the batch, and has also stored it if it `is_kept`.
     fn handle_done(&mut self, now: Duration, from: NodeId, name: BatchName, is_kept: bool) {
-        let weight = self.weight(&name);
         let Some(batch) = self.batches.get_mut(&name) else { return };
         let (is_repair, dropping) = (batch.is_repair(), batch.dropping(name));
         match batch.hands.iter_mut().find(|it| it.shard == from) {
@@ -219,12 +216,6 @@ impl Dealer {
                     *usual = usual.mul_f64(1.0 - USUAL_WEIGHT)
                         + (now - hand.since).mul_f64(USUAL_WEIGHT);
                 }
-                let mean =
-                    self.shards.values().map(Shard::rate).sum::<f64>() / self.shards.len() as f64;
-                let is_underused = now - hand.since <= *usual && self.shards[&from].rate() < mean;
-                let counts = if is_underused { ENCOURAGEMENT } else { 1.0 };
-                let bytes = if hand.is_fetched { 0.0 } else { counts * weight as f64 };
-                self.shards.entry(from).and_modify(|it| it.fetched += bytes);
                 (hand.since, hand.is_fetched) = (now, true);
             }
             _ if is_kept => {}
@@ -258,7 +249,6 @@ impl Dealer {
         let drift = if now >= self.repaired_at + GONE { UNQUEUED_DRIFT } else { 0.0 };
         self.unqueued = self.usual[0].min(self.unqueued + time.mul_f64(drift));
         for (id, shard) in &mut self.shards {
-            shard.age(time);
             // The coordinator may itself have stood still.
             shard.heard_at += time.saturating_sub(LATE).min(now - shard.heard_at);
             if now >= shard.heard_at + GONE && !mem::replace(&mut shard.is_gone, true) {
@@ -334,7 +324,7 @@ impl Dealer {
         };
         let expected =
             Duration::from_secs_f64((weight as f64 / self.shards[&id].rate()).min(AHEAD));
-        self.shards.entry(id).and_modify(|it| it.owed += weight);
+        self.shards.entry(id).and_modify(|it| (it.owed, it.dealt_at) = (it.owed + weight, now));
         self.deals.extend(batch.hand_to(now, id, expected).map(|it| (it, batch.dropping(name))));
         true
     }

@@ -8,8 +8,9 @@ use rand_chacha::ChaCha8Rng;
 use tidelog_core::{Header, Leaf, NodeId, Slot, SlotKind, Thresholds};
 
 use super::Dealer;
+use crate::policy::parameters::retrieval::sources::FIRST_PACE;
 use crate::timer::Timer;
-use crate::wire::dealing::{Deal, Ordered, Progress, Report, Standing};
+use crate::wire::dealing::{Deal, Load, Ordered, Progress, Report, Standing};
 use crate::wire::retrieval::BatchName;
 
 const TICK: Duration = Duration::from_millis(5);
@@ -36,6 +37,9 @@ struct Shard {
     to_keep: BTreeMap<BatchName, Ordered>,
     held: BTreeMap<Slot, Leaf>,
     reports: Vec<Report>,
+    /// What it takes its link to carry, which trails the truth, and what has lately come.
+    estimate: f64,
+    rate: f64,
 }
 
 impl Shard {
@@ -100,7 +104,20 @@ impl Shard {
             self.held.insert(slot, leaf);
             self.reports.push(Report::Kept(leaf));
         }
+        self.report_load(all - room);
         all - room
+    }
+
+    /// Its pace is that of a real shard, with an estimate that takes a second to follow the link.
+    fn report_load(&mut self, downloaded: f64) {
+        self.estimate += (self.bytes_per_s - self.estimate) * 2.0 * TICK.as_secs_f64();
+        self.rate += downloaded - self.rate * TICK.as_secs_f64();
+        let begun = self.fetches.iter().map(|(_, name, missing)| f64::from(name.length) - missing);
+        let nearly_whole = self.stragglers.keys().map(|it| f64::from(it.length) * 42.0 / 43.0);
+        self.reports.push(Report::Load(Load {
+            bytes_per_s: self.estimate.min(FIRST_PACE + 2.0 * self.rate) as u64,
+            arrived: begun.chain(nearly_whole).sum::<f64>() as u64,
+        }));
     }
 }
 
@@ -350,4 +367,24 @@ fn a_shard_whose_link_has_recovered_soon_gets_its_part_again() {
     mirror.run(5, 140.0);
     let part = mirror.shards[1].held.range(first..).count();
     assert!(part > 150, "{part} of 1,000 batches");
+}
+
+#[test]
+fn fat_links_are_used_from_the_first_second_and_a_thin_one_holds_no_slot_up() {
+    let mut mirror = Mirror::new(0, 24, 0.0);
+    for (shard, mbps) in mirror.shards.iter_mut().zip([30.0, 60.0, 150.0, 400.0].iter().cycle()) {
+        (shard.bytes_per_s, shard.straggling) = (mbps * MBPS, Duration::from_millis(500));
+    }
+    mirror.run(10, 2500.0);
+    let (longest, downloads) = mirror.settle(5);
+    assert!(longest < Duration::from_millis(1500) && downloads < 1.02, "{longest:?}, {downloads}");
+}
+
+#[test]
+fn shards_share_a_log_that_any_one_of_them_could_carry() {
+    let mut mirror = Mirror::new(0, 4, 1000.0);
+    mirror.run(10, 5.0);
+    mirror.settle(2);
+    let held = Vec::from_iter(mirror.shards.iter().map(|it| it.held.len()));
+    assert!(held.iter().all(|it| *it > 400), "{held:?} of 2,000 batches");
 }

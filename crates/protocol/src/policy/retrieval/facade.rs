@@ -13,8 +13,10 @@ use super::helpers::Helpers;
 use super::interface::{Action, Reply};
 use super::prefetch::Prefetch;
 use super::readers::RecentBlocks;
+use super::search::Search;
 use super::sources::{End, Report, Sources};
 use crate::timer::Timer;
+use crate::wire::dealing::Load;
 use crate::wire::retrieval::{BatchName, PREFETCH_TIME, Question, RequestId};
 
 /// Decides whom to ask for what, and when.
@@ -102,6 +104,13 @@ impl RetrievalPolicy {
             Question::Leaf { slot, .. } => !self.leaves.is_wanted(*slot),
             Question::Blocks { .. } | Question::BlockHash(_) => false,
         });
+    }
+
+    /// What a shard tells its coordinator of its downloads.
+    pub fn load(&self) -> Load {
+        let ordered: usize = self.downloads.searches.values().map(Search::arrived).sum();
+        let arrived = (ordered + self.prefetch.arrived()) as u64;
+        Load { bytes_per_s: self.sources.pace() as u64, arrived }
     }
 
     /// Ends a poll: sets the timer for the next timeout.

@@ -80,10 +80,11 @@ impl Prefetch {
     }
 
     /// Spare chunks hide slow sources, but on a full link they only lengthen the queue.
-    fn adjust_spares(&mut self, interval: Duration, is_full: bool) {
-        let change = match is_full {
-            true => -interval.div_duration_f64(SPARES_GO),
-            false => interval.div_duration_f64(SPARES_RETURN),
+    fn adjust_spares(&mut self, interval: Duration, is_tight: bool, is_congested: bool) {
+        let change = match (is_tight, is_congested) {
+            (true, true) => -interval.div_duration_f64(SPARES_GO),
+            (true, false) => interval.div_duration_f64(SPARES_RETURN.1),
+            (false, _) => interval.div_duration_f64(SPARES_RETURN.0),
         };
         self.spares = (self.spares + change).clamp(0.0, 1.0);
     }
@@ -97,6 +98,12 @@ impl Prefetch {
     /// `None` if no more chunks of the batch are wanted, and otherwise its slot if it has one.
     pub fn wants(&self, name: &BatchName) -> Option<Option<Slot>> {
         Some(self.fetches.get(name)?.ordered.map(|(slot, _)| slot))
+    }
+
+    /// The bytes that have come of the unordered batches that still lack some.
+    pub fn arrived(&self) -> usize {
+        let unordered = self.fetches.iter().filter(|(_, it)| it.ordered.is_none());
+        unordered.map(|(name, it)| it.got * name.weight(self.thresholds)).sum()
     }
 
     pub fn handle_chunk(&mut self, name: &BatchName) {
@@ -134,15 +141,14 @@ impl Prefetch {
         if self.fetches.is_empty() || !timer.reached(self.next_round) {
             return given_up;
         }
-        let is_busy = sources.utilization() > BUSY;
-        let interval = if is_busy { BUSY_ROUND } else { ROUND };
+        let interval = if sources.utilization() > BUSY { BUSY_ROUND } else { ROUND };
         self.next_round = now + interval;
         timer.reached(self.next_round);
         self.fetches.retain(|_, it| it.ordered.is_none_or(|(slot, _)| is_searched(slot)));
 
         let round = Round::new(now, &self.delays, sources);
         self.cancel_needless(now, &round, sources);
-        self.adjust_spares(interval, is_busy && round.is_congested);
+        self.adjust_spares(interval, sources.utilization() > TIGHT, round.is_congested);
         given_up.extend(self.ask_for_all(now, round, sources));
         given_up
     }
@@ -239,7 +245,7 @@ impl Prefetch {
         let needs_suspects =
             fetch.ordered.is_some() && expected + unasked.count() < self.thresholds.k;
         // The notice of a quicker holder may be about to come, unless the batch is ordered already.
-        let fair_cost = round.usual_cost + SLACK + (now - fetch.since);
+        let fair_cost = round.rank(weight) + SLACK + (now - fetch.since);
         for draft in round.drafts.iter_mut().filter(|it| known.holders.contains(it.seat)) {
             let Forecast { is_suspect, is_due_for_trial, .. } = draft.forecast;
             let is_worth_it = draft.cost <= fair_cost || fetch.ordered.is_some();

@@ -1,7 +1,9 @@
 //! One round of a mirror's requests for chunks that it has had notice of (rule U4).
 //!
-//! Validators are ranked by a cost: their distance, their queue counted several times, and a handicap if their
-//! uplink is needed for payments.
+//! Validators are ranked for each batch by a cost: the time until they would have sent its chunk
+//! after all that they owe, and a handicap if they have had a queue of their own or their uplink is
+//! needed for payments. So the chunks of a round spread over more validators as the quickest fill up,
+//! before any of those has been late.
 
 use std::mem;
 use std::time::Duration;
@@ -37,6 +39,7 @@ impl Delay {
 pub(super) struct Draft {
     pub seat: ValidatorId,
     pub forecast: Forecast,
+    /// For the batch that was [ranked](Round::rank) last.
     pub cost: Duration,
     distance: Duration,
     queue: Duration,
@@ -59,6 +62,7 @@ impl Draft {
         if self.forecast.room > 0 {
             self.names.push(name);
             self.bytes += weight;
+            self.forecast.add(weight);
         }
         self.forecast.room > 0
     }
@@ -73,12 +77,11 @@ impl Draft {
 }
 
 pub(super) struct Round {
-    /// The cheapest first, and suspects last.
+    /// Once [ranked](Self::rank), the cheapest are first, and suspects last.
     pub drafts: Vec<Draft>,
-    /// Those of the median validator.
-    pub usual_cost: Duration,
+    /// That of the median validator.
     pub usual_distance: Duration,
-    /// Whether more than a third of the validators show a long queue. Only so many need have been asked.
+    /// Whether more than a quarter of the validators show a long queue. Only so many need have been asked.
     pub is_congested: bool,
     /// For each validator, how long a chunk that was asked of it is counted on.
     pub patience: Vec<Duration>,
@@ -97,22 +100,33 @@ impl Round {
         let mut drafts = Vec::from_iter(sources.forecasts(now).into_iter().filter_map(draft));
         let middle = drafts.len() / 2;
         let mut queues = Vec::from_iter(drafts.iter().map(|it| it.queue));
-        let is_congested = 3 * queues.iter().filter(|it| **it > FULL).count() > queues.len();
+        let is_congested = 4 * queues.iter().filter(|it| **it > FULL).count() > queues.len();
         // Liars alone cannot cause the queue that half of all show, so it is taken for the own link's.
         let shared_queue = *queues.select_nth_unstable(middle).1;
-        // One that has not been asked lately shows no queue, but its chunks would meet the shared one too.
         for it in &mut drafts {
-            it.cost =
-                it.distance + it.queue.max(shared_queue) * QUEUE_WEIGHT + it.forecast.handicap;
+            it.forecast.handicap += it.queue.saturating_sub(shared_queue) * QUEUE_WEIGHT;
+            // One that has not been asked lately shows no queue, but its chunks would meet the shared one too.
+            it.queue = it.queue.max(shared_queue);
         }
-        drafts.sort_by_key(|it| (it.forecast.is_suspect, it.cost));
-        let Draft { cost: usual_cost, distance: usual_distance, .. } = drafts[middle];
+        let mut distances = Vec::from_iter(drafts.iter().map(|it| it.distance));
+        let usual_distance = *distances.select_nth_unstable(middle).1;
         let mut patience = vec![Duration::ZERO; delays.len()];
         for it in &drafts {
             let distance = it.distance.max(usual_distance);
             patience[it.seat.index()] =
                 distance.mul_f64(PATIENCE.0) + shared_queue.mul_f64(PATIENCE.1) + SLACK;
         }
-        Self { usual_cost, usual_distance, drafts, is_congested, patience }
+        Self { usual_distance, drafts, is_congested, patience }
+    }
+
+    /// Sorts the drafts for a chunk of this `weight`, and returns the cost of the median one.
+    pub fn rank(&mut self, weight: usize) -> Duration {
+        for it in &mut self.drafts {
+            // Its rate is a mean over seconds, and does not show at once that it has stopped.
+            let time = Duration::from_secs_f64(it.forecast.finish(weight));
+            it.cost = time.max(it.distance + it.queue) + it.forecast.handicap;
+        }
+        self.drafts.sort_by_key(|it| (it.forecast.is_suspect, it.cost));
+        self.drafts[self.drafts.len() / 2].cost
     }
 }

@@ -93,6 +93,11 @@ impl Search {
         (self.code.k + self.late / 2).saturating_sub(self.held.len() + self.open.len())
     }
 
+    /// The bytes of the chunks that have come.
+    pub fn arrived(&self) -> usize {
+        self.held.len() * Form::Chunk.weight(self.code, &self.header)
+    }
+
     /// Whether nobody has been asked yet.
     pub fn may_ask_whole(&self) -> bool {
         self.whole == WholeRequest::Possible

@@ -1,8 +1,8 @@
 //! A coordinator's shards: which of them work, and how soon each would finish a batch (rule U8).
 //!
-//! A shard's rate is what it has lately fetched, over the time for which it owed anything. That time
-//! includes its round trips, so a shard with room on its link shows a higher rate the more it is
-//! given. Dealing by these rates thus makes batches take about equally long at all shards.
+//! Each shard reports how fast it can download, and how much has come of its unfinished batches. So
+//! a batch that waits for one late chunk counts only for that chunk. A shard is dealt no more than it
+//! can begin, and a backlog waits at the coordinator for whichever link is free first.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tidelog_core::NodeId;
 
 use crate::policy::parameters::retrieval::dealing::*;
-use crate::wire::dealing::Standing;
+use crate::wire::dealing::{Load, Standing};
 
 #[derive(Default)]
 pub(super) struct Shard {
@@ -20,11 +20,12 @@ pub(super) struct Shard {
     pub heard_at: Duration,
     /// Whether what it held has been given up.
     pub is_gone: bool,
-    /// The bytes that it has yet to fetch.
+    /// The bytes of the batches that it has yet to finish.
     pub owed: usize,
-    /// The bytes that it has lately fetched, and the seconds that it took for them.
-    pub fetched: f64,
-    took: f64,
+    /// The last that it has reported. One of wire version 7 reports none.
+    pub load: Option<Load>,
+    /// When it was last dealt a batch.
+    pub dealt_at: Duration,
 }
 
 impl Shard {
@@ -49,42 +50,36 @@ impl Shard {
         self.standing.is_some_and(|it| !it.is_short_of_room)
     }
 
-    /// It is given little at first, and more as it shows that it keeps up.
-    pub fn restart(&mut self) {
-        (self.fetched, self.took) = (RESTARTED_RATE * MEMORY.0, MEMORY.0);
-    }
-
-    /// So much time has passed with what it owes.
-    pub fn age(&mut self, time: Duration) {
-        let kept = (-time.as_secs_f64() / MEMORY.0).exp();
-        let busy = if self.owed > 0 { (1.0 - kept) * MEMORY.0 } else { 0.0 };
-        (self.fetched, self.took) = (self.fetched * kept, self.took * kept + busy);
-    }
-
     pub fn rate(&self) -> f64 {
-        (self.fetched + MEMORY.1 * FIRST_RATE) / (self.took + MEMORY.1)
+        self.load.map_or(UNREPORTED_RATE, |it| it.bytes_per_s.max(1) as f64)
+    }
+
+    /// The bytes that its link has yet to bring.
+    fn missing(&self) -> usize {
+        self.owed.saturating_sub(self.load.unwrap_or_default().arrived as usize)
     }
 
     /// In how many seconds it would have fetched all that it owes, and `bytes` more.
     pub fn time_for(&self, bytes: usize) -> f64 {
-        (self.owed + bytes) as f64 / self.rate()
+        (self.missing() + bytes) as f64 / self.rate()
     }
 
     /// Whether it may be dealt more.
     pub fn has_room(&self) -> bool {
-        (self.owed as f64) < (self.rate() * AHEAD).clamp(AHEAD_BYTES.0, AHEAD_BYTES.1)
+        self.time_for(0) < AHEAD && self.owed < MOST_OWED_BYTES
     }
 
     /// Whether it would finish all that it owes within `time`.
     pub fn is_done_within(&self, time: Duration) -> bool {
-        self.owed as f64 <= (self.rate() * time.as_secs_f64()).max(REPAIR_BYTES)
+        self.missing() as f64 <= (self.rate() * time.as_secs_f64()).max(REPAIR_BYTES)
     }
 }
 
 pub(super) type Shards = BTreeMap<NodeId, Shard>;
 
-/// Of the shards that are heard and `eligible`, the one that would finish `bytes` more first. One
-/// whose disk is slow comes last.
+/// Of the shards that are heard and `eligible`, the one that would finish `bytes` more first. Those
+/// that are about as quick take turns, so that they share a light log too. One whose disk is slow
+/// comes last.
 pub(super) fn quickest(
     shards: &Shards,
     now: Duration,
@@ -92,7 +87,9 @@ pub(super) fn quickest(
     eligible: impl Fn(NodeId, &Shard) -> bool,
 ) -> Option<NodeId> {
     let candidates = shards.iter().filter(|(id, it)| it.is_heard(now) && eligible(**id, it));
-    let rank = |it: &Shard| (!it.is_sound(now), it.time_for(bytes));
-    let ranked = candidates.map(|(id, it)| (rank(it), *id));
-    ranked.min_by(|(a, _), (b, _)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(_, id)| id)
+    let has_sound = candidates.clone().any(|(_, it)| it.is_sound(now));
+    let candidates = candidates.filter(|(_, it)| it.is_sound(now) == has_sound);
+    let least = candidates.clone().map(|(_, it)| it.time_for(bytes)).reduce(f64::min)?;
+    let alike = candidates.filter(|(_, it)| it.time_for(bytes) <= least + ALIKE);
+    alike.min_by_key(|(_, it)| (it.dealt_at, it.missing())).map(|(id, _)| *id)
 }

@@ -114,14 +114,16 @@ pub(super) struct Forecast {
 }
 
 impl Forecast {
-    /// In how many seconds it would have sent `bytes` more. One without room ranks after
-    /// those with, and a suspect after all others.
+    /// In how many seconds it would have sent `bytes` more.
+    pub fn finish(&self, bytes: usize) -> f64 {
+        self.busy_for + bytes as f64 / self.rate
+    }
+
+    /// The same with its handicap. One without room ranks after those with, and a suspect after all
+    /// others.
     pub fn time_for(&self, bytes: usize) -> f64 {
         let rank = 2 * u8::from(self.is_suspect) + u8::from(self.room == 0);
-        self.handicap.as_secs_f64()
-            + self.busy_for
-            + bytes as f64 / self.rate
-            + 1e6 * f64::from(rank)
+        self.handicap.as_secs_f64() + self.finish(bytes) + 1e6 * f64::from(rank)
     }
 
     /// Whether it is trusted and owes nothing.
