@@ -24,6 +24,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A mirror forgot its `--from`](a-mirror-forgot-its-first-slot.md)
 - [A mirror raised no alarm at a fork of the log](mirror-follows-a-fork.md)
 - [A mirror's barrier did not pass for three minutes](a-mirrors-barrier-did-not-pass.md)
+- [A missed block looked ten seconds old](a-missed-block-looked-old.md)
 - [A pause, a handover, a fallback or the end of a page ended the late check](late-check-ended-with-its-request.md)
 - [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
@@ -53,6 +54,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Large pages never arrived on a thin link](large-pages-on-a-thin-link.md)
 - [Late readers of a topic never caught up (partly open)](late-readers-of-a-topic.md)
 - [Lying mirrors hid unsigned payments](mirrors-hid-unsigned-payments.md)
+- [Mirrors fell behind an idle log once many accounts had paid](many-accounts-held-mirrors-up.md)
 - [One answer of a liar took 2 GB](answer-takes-gigabytes.md)
 - [One large bad batch made every later one dear](large-proof-read-again.md)
 - [One liar could hold up a reader by giving the same chunk for ever](repeated-stand-in-chunk.md)
