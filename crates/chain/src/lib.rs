@@ -42,4 +42,4 @@ pub use rules::{
     Lists, Outbox, Packed, Packing, Pending, Postponed, Preceding, Predecessors, Reach, Retention,
     Stated, retention_stated_by,
 };
-pub use window::WINDOW;
+pub use window::{IN_DOUBT, WINDOW};

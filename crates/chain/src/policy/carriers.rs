@@ -23,6 +23,7 @@ use super::parameters::*;
 use super::pool::Pool;
 use super::stream::Stream;
 use crate::calls::CallId;
+use crate::window::IN_DOUBT;
 
 const NO_ROOM: Room = Room { batches: 0, bytes: 0 };
 
@@ -166,8 +167,8 @@ impl Carriers {
     }
 
     fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
-        let Some(stream) = self.pool.get_mut(call) else { return };
-        if stream.note_received(now, bytes) {
+        let Some((stream, times)) = self.pool.get_mut(call) else { return };
+        if stream.note_received(now, bytes, times) {
             self.flights.note_received(now, call, bytes, stream.is_home);
         }
     }
@@ -211,6 +212,11 @@ impl Carriers {
         if self.flights.0[place].stale_at.replace(now).is_some() {
             network.has_failed(now, sending.validator);
             self.pool.note_failed(now, sending.validator);
+        }
+        // While others are parked, it has only found its account's room full.
+        let mut sendings = self.flights.0.iter().flat_map(|it| &it.sendings);
+        if sendings.any(|it| it.stage == Stage::Parked) {
+            return;
         }
         // It was early, and was not parked. Nor will the later ones be, so all go again in one lane.
         if sending.stage < Stage::Parked && self.flights.0[place].sendings.is_empty() {
@@ -400,13 +406,12 @@ impl Carriers {
 
     /// Sends the flight at `place` on the stream `call`.
     fn send(&mut self, now: Duration, network: &mut Network, place: usize, call: CallId) {
-        let speeds = self.pool.speeds;
-        let (flight, Some(stream)) = (&mut self.flights.0[place], self.pool.get_mut(call)) else {
-            return;
-        };
+        let (speeds, flight) = (self.pool.speeds, &mut self.flights.0[place]);
+        let Some((stream, times)) = self.pool.get_mut(call) else { return };
         let (validator, slow_start) = (stream.validator, stream.slow_start(flight.bytes()));
         let dispersal = speeds.dispersal(stream.advice.and_then(|it| it.speed), flight.bytes());
-        let (end, upload_due) = stream.send(now, network, &flight.batch, dispersal);
+        let (end, upload_due) = stream.send(now, network, &flight.batch, dispersal, times);
+        let on_the_way = stream.on_the_way();
         let standing = self.pool.standing_mut(validator);
         standing.note_sent(now);
         let warm_bytes = standing.warm_bytes(network.len());
@@ -418,12 +423,14 @@ impl Carriers {
             validator,
             end,
             bytes: flight.bytes(),
+            on_the_way,
             sent_at: now,
             grace: slow_start.min(LONGEST_SLOW_START)
                 + self.hedging.grace(warm_bytes, flight.bytes()),
             stage: Stage::Sent,
             upload_due,
             was_prompt: false,
+            outrun_at: None,
             waits_since: now,
             dispersed_at: Duration::ZERO,
             overtaken: None,
@@ -468,7 +475,7 @@ impl Carriers {
         }
     }
 
-    /// Takes the flight at `place` back from the carriers that have only queued it, so that its hedge
+    /// Takes the flight at `place` back from the carriers that have not dispersed it, so that its hedge
     /// is no second copy in the log. That closes their streams, and so must cost no other batch.
     fn recall(&mut self, now: Duration, network: &mut Network, place: usize) {
         for Sending { call, validator, sent_at, stage, .. } in
@@ -476,7 +483,7 @@ impl Carriers {
         {
             let is_under_way =
                 |it: &Sending| matches!(it.stage, Stage::Dispersed | Stage::Certified);
-            if stage == Stage::Received && !self.flights.on(call).any(is_under_way) {
+            if stage <= Stage::Received && !self.flights.on(call).any(is_under_way) {
                 self.pool.note_late(now, validator, (now - sent_at) * RECALL_WEIGHT);
                 self.pool.close(network, call);
                 self.flights.note_closed(now, call, true);
@@ -537,7 +544,10 @@ impl Carriers {
         unsigned: &Unsigned,
     ) -> Option<(usize, usize)> {
         let is_unsent = |it: &Flight| it.sendings.is_empty() && it.counted_at.is_none();
+        let is_old = |it: &Flight| it.sent_at.is_some_and(|at| at + STALL <= now);
+        let is_stalled = self.flights.0.len() >= IN_DOUBT && is_old(&self.flights.0[0]);
         if self.wants_takeover
+            || is_stalled
             || now < self.next_batch_at(unsigned)
             || self.flights.0.iter().any(is_unsent)
         {

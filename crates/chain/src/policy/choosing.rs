@@ -16,6 +16,7 @@ use super::flights::{Flights, Sending, Stage};
 use super::network::Network;
 use super::parameters::*;
 use super::pool::Pool;
+use super::speeds::Way;
 use super::stream::Stream;
 use crate::window::WINDOW;
 
@@ -57,7 +58,8 @@ impl<'a> Choice<'a> {
         };
         let best_share = self.usable().map(|it| share(it, size(it))).fold(f64::EPSILON, f64::max);
         let waited = self.now - unsigned.since;
-        let elsewhere = self.pool.speeds.dispersal(None, (bytes as f64 * best_share) as usize);
+        let largest = self.usable().map(|it| self.suitable_bytes(it)).max()?;
+        let elsewhere = AWAY + FURTHER_LANE + self.pool.speeds.dispersal(None, bytes.min(largest));
         let cost = |stream: &Stream| {
             // The keys that do not fit go on waiting, and have yet to be dispersed elsewhere. Once
             // few more batches may be unanswered, a small one takes the place of a large one.
@@ -65,12 +67,19 @@ impl<'a> Choice<'a> {
                 true => waited
                     .min(LONGEST_SHORTFALL)
                     .mul_f64(1.0 - share(stream, size(stream)) / best_share),
-                false => (waited + elsewhere).mul_f64(1.0 - share(stream, advised_size(stream).0)),
+                false => {
+                    (waited + elsewhere).mul_f64(1.0 - share(stream, self.suitable_bytes(stream)))
+                }
             };
             // The batch grows while it waits for the lane's quota.
             let wait = self.pool.standing(stream).has_quota_at().saturating_sub(self.now);
-            let growth = 1.0 + wait.div_duration_f64(waited.max(BACKLOG_SPACING));
-            self.cost(stream, (size(stream) as f64 * growth) as usize, false) + shortfall
+            let growth = 1.0 + wait.div_duration_f64(waited.max(2 * BACKLOG_SPACING));
+            // A cold lane gets a small batch first, which must not make it look cheap. It is
+            // tried for a backlog, or for a clear gain.
+            let suitable = bytes.min(self.suitable_bytes(stream));
+            let is_cold = size(stream) < suitable && !stream.is_home;
+            let trial = FURTHER_LANE * u32::from(is_cold && waited < CARRYING_TIME);
+            self.cost(stream, (suitable as f64 * growth) as usize, false) + shortfall + trial
         };
         let place = self.flights.0.len();
         let best = self.best(place, size, &is_fit, cost)?;
@@ -80,18 +89,16 @@ impl<'a> Choice<'a> {
         let rested = self.usable().filter(|it| self.rest(it, bytes) < its_rest && is_fit(it));
         let as_good = rested
             .filter(|it| it.is_far() <= best.is_far() && size(it) == bytes && cost(it) <= most);
-        let ready = as_good
-            .filter(|it| self.waits(place, bytes, it).is_none() && !self.is_own_link_full(it));
+        let ready = as_good.filter(|it| self.waits(place, bytes, it).is_none());
         ready.min_by_key(|it| (self.rest(it, bytes), cost(it))).or(Some(best))
     }
 
     /// For how much longer the lane of `stream` should rest from the account's last batch. One that is
     /// not in use counts as resting from so many `bytes`, so that only a heavy load takes it.
     fn rest(&self, stream: &Stream, bytes: usize) -> Duration {
-        let speed = stream.advice.and_then(|it| it.speed);
-        let dispersal = |bytes| self.pool.speeds.dispersal(speed, bytes);
-        let ends = self.flights.on(stream.id).map(|it| it.sent_at + dispersal(it.bytes) * TURN);
-        let unused = dispersal(bytes) * FURTHER_TURN * u32::from(!stream.is_home);
+        let way = self.way(stream);
+        let ends = self.flights.on(stream.id).map(|it| it.sent_at + way.dispersal(it.bytes) * TURN);
+        let unused = way.dispersal(bytes) * FURTHER_TURN * u32::from(!stream.is_home);
         ends.max().map_or(unused, |end| end.saturating_sub(self.now))
     }
 
@@ -110,20 +117,32 @@ impl<'a> Choice<'a> {
 
     /// The most bytes that a new batch for `stream` should have.
     pub fn most_bytes(&self, stream: &Stream) -> usize {
-        let warm = self.pool.standing(stream).warm_bytes(self.network.len()) * LANE_GROWTH;
-        // Batches that fill the window have passed the gateway's own link, so that is not what limits it.
-        let growth = if self.is_window_tight() { UPLOAD_GROWTH } else { 1 };
-        let most = advised_size(stream).0.min(stream.window.batch_bytes() * growth);
-        if stream.is_far() || self.pool.standing(stream).has_failed() {
-            most.min(warm)
-        } else {
-            most
-        }
+        let standing = self.pool.standing(stream);
+        let lane = standing.warm_bytes(self.network.len());
+        let lane = match stream.is_far() || standing.has_failed() {
+            true => lane * LANE_GROWTH,
+            false => (lane * UPLOAD_GROWTH).max(FIRST_NEAR_BYTES),
+        };
+        let growth = if self.pool.upload_times.is_link_known() { UPLOAD_GROWTH } else { 1 };
+        let upload = (stream.warm_bytes * UPLOAD_GROWTH).max(FIRST_UPLOAD_BYTES * growth);
+        self.suitable_bytes(stream).min(lane).min(upload)
     }
 
-    /// Whether half as many batches are unanswered as may be.
+    /// What the lane of `stream` receives and disperses in the time that all lanes have for a batch.
+    /// So a thin lane's batch holds up no later one.
+    fn suitable_bytes(&self, stream: &Stream) -> usize {
+        let time =
+            CARRYING_TIME.max(self.usual_save.mul_f64(CARRYING_SHARE)).max(2 * stream.interval());
+        advised_size(stream).0.min(self.way(stream).bytes_in(time).max(LEAST_UPLOAD_BYTES))
+    }
+
+    fn way(&self, stream: &Stream) -> Way {
+        self.pool.way(self.now, stream.validator, stream.advice.and_then(|it| it.speed))
+    }
+
+    /// Whether three quarters as many batches are unanswered as may be.
     fn is_window_tight(&self) -> bool {
-        self.flights.0.len() >= WINDOW / 2
+        self.flights.0.len() >= WINDOW * 3 / 4
     }
 
     fn may_take(&self, place: usize, stream: &Stream) -> bool {
@@ -149,12 +168,14 @@ impl<'a> Choice<'a> {
         let offers = offers.map(|it| (self.waits(place, size(it), it), it));
         let (waits, stream) =
             offers.min_by_key(|(waits, it)| cost(it) + waits.unwrap_or_default())?;
-        (waits.is_none() && (place == 0 || !self.is_own_link_full(stream))).then_some(stream)
+        waits.is_none().then_some(stream)
     }
 
     /// What it costs to wait for `stream`, unless that can take so many `bytes` at `place` now.
     fn waits(&self, place: usize, bytes: usize, stream: &Stream) -> Option<Duration> {
-        let (is_free, may_follow) = (self.has_room(stream), self.may_follow(place, bytes, stream));
+        let is_free =
+            self.has_room(stream) && (place == 0 || !self.is_own_link_full(stream, bytes));
+        let may_follow = self.may_follow(place, bytes, stream);
         // A batch that is signed already may as well wait in the lane.
         let has_quota =
             place < self.flights.0.len() || self.pool.standing(stream).has_quota_at() <= self.now;
@@ -165,35 +186,48 @@ impl<'a> Choice<'a> {
     fn has_room(&self, stream: &Stream) -> bool {
         let queued = self.flights.on(stream.id).filter(|it| it.stage == Stage::Received);
         let is_on_trial = self.pool.standing(stream).is_suspect && self.flights.uses(stream.id);
-        queued.count() < MOST_QUEUED && stream.has_room(self.now) && !is_on_trial
+        queued.count() < MOST_QUEUED
+            && stream.has_room(self.now, self.suitable_bytes(stream))
+            && self.way(stream).upload(stream.on_the_way()) <= CARRYING_TIME
+            && !is_on_trial
     }
 
     /// Whether a batch of so many `bytes` at `place` will count if it goes on `stream`. Unless it is
-    /// behind all its predecessors there, all but the oldest may have to be parked (rule X21).
+    /// behind all its predecessors there, all that follow the first which is not well ahead may have
+    /// to be parked (rule X21).
     fn may_follow(&self, place: usize, bytes: usize, stream: &Stream) -> bool {
         let open = self.flights.0[..place].iter().filter(|it| it.counted_at.is_none());
-        let lengths = open.map(|it| it.bytes()).chain([bytes]).skip(1);
+        let at_risk = open.skip_while(|it| self.room.batches > 0 && it.is_well_ahead(self.now));
+        let lengths = at_risk.map(|it| it.bytes()).chain([bytes]).skip(1);
         self.room.holds(lengths.map(|it| it as u32))
             || self.flights.are_in_line_on(stream.id, place)
     }
 
-    /// Whether uploads to several carriers are late or under way, and nothing has got past them.
-    /// One to `next` would then only share the gateway's own link with those.
-    fn is_own_link_full(&self, next: &Stream) -> bool {
+    /// Whether an upload of so many `bytes` to `next` would only share the gateway's own link with
+    /// those to other carriers.
+    fn is_own_link_full(&self, next: &Stream, bytes: usize) -> bool {
         let is_uploading = |stream: &&Stream| {
             let mut uploads = self.flights.on(stream.id).filter(|it| it.stage == Stage::Sent);
             stream.late_at().is_some() && uploads.all(|it| it.overtaken.is_none())
         };
         let uploading = Vec::from_iter(self.usable().filter(is_uploading));
-        uploading.iter().filter(|it| it.late_at() <= Some(self.now)).count() >= MOST_LATE_STREAMS
-            || uploading.iter().filter(|it| it.id != next.id).count() >= MOST_UPLOADING_STREAMS
+        let late = uploading.iter().filter(|it| it.late_at() <= Some(self.now)).count();
+        let others = uploading.iter().filter(|it| it.id != next.id).count();
+        // Bytes for a far carrier spend a part of their time beyond the own link.
+        let queued = |it: &&Stream| {
+            it.on_the_way() as f64 * OWN_QUEUE.div_duration_f64(OWN_QUEUE + it.round_trip())
+        };
+        let queue = uploading.iter().map(queued).sum::<f64>() + bytes as f64;
+        let fits = queue <= self.pool.upload_times.own_queue_bytes(self.now);
+        // Only a second stream can show whether a lone late upload is its carrier's fault.
+        late >= MOST_LATE_STREAMS || !(fits || others == 0 || (others, late) == (1, 1))
     }
 
     fn cost(&self, stream: &Stream, bytes: usize, is_hedge: bool) -> Duration {
         let further = FURTHER_LANE * u32::from(!self.flights.uses(stream.id));
         let away = match stream.validator == self.network.home() {
             true => Duration::ZERO,
-            false => AWAY + stream.window.round_trip() + further,
+            false => AWAY + stream.round_trip() + further,
         };
         away + self.finish(stream, bytes)
             + self.lateness(stream) * LATENESS_WEIGHT
@@ -201,13 +235,14 @@ impl<'a> Choice<'a> {
             + NOTICE * u32::from(stream.has_given_notice())
     }
 
-    /// How soon the lane of `stream` would have dispersed so many `bytes`, by what its carrier says.
+    /// How soon the lane of `stream` would have dispersed so many `bytes`, by what its carrier says and
+    /// its uploads have shown.
     fn finish(&self, stream: &Stream, bytes: usize) -> Duration {
         let (now, speeds, standing) = (self.now, self.pool.speeds, self.pool.standing(stream));
-        let speed = stream.advice.and_then(|it| it.speed);
+        let (way, speed) = (self.way(stream), stream.advice.and_then(|it| it.speed));
         // A carrier's word that it has dispersed a batch does not shorten this, or a liar would get all.
         let free_at = self.flights.on(stream.id).fold(Duration::ZERO, |free_at, it| {
-            let dispersal = speeds.dispersal(speed, it.bytes);
+            let dispersal = way.dispersal(it.bytes);
             // One that it still holds after its time will take as long again.
             let overdue = now.saturating_sub(it.waits_since + dispersal);
             let held_until = (now + overdue) * u32::from(it.stage == Stage::Received);
@@ -216,8 +251,8 @@ impl<'a> Choice<'a> {
         let wait = free_at.max(standing.has_quota_at()).saturating_sub(now);
         // Where the quota spaces the batches further apart, each key waits longer for its own.
         let spacing = standing.pace().saturating_sub(stream.interval()) / 2;
-        let upload = stream.slow_start(bytes) / 2;
-        upload + wait + spacing + speeds.dispersal(speed, bytes) + speeds.lag(speed)
+        let upload = stream.slow_start(bytes) / 2 + way.upload(bytes);
+        upload + wait + spacing + way.dispersal(bytes) + speeds.lag(speed)
     }
 
     /// By how much the latest sending on `stream` is overdue or overtaken.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tidelog_core::{Digest, SignedBatch, ValidatorId};
 
-use super::parameters::{OVERTAKEN_FOR, SLOWEST_UPLOAD, SMALL_BATCH_BYTES};
+use super::parameters::*;
 use crate::calls::CallId;
 
 /// All but the last are only the carrier's word.
@@ -30,6 +30,8 @@ pub struct Sending {
     /// How many of the stream's bytes end with it.
     pub end: u64,
     pub bytes: usize,
+    /// The bytes that had yet to reach its carrier once it was sent.
+    pub on_the_way: usize,
     pub sent_at: Duration,
     /// How much longer than usual it may take, since its connections have yet to gather speed.
     pub grace: Duration,
@@ -37,6 +39,8 @@ pub struct Sending {
     /// When its upload is late, and whether it has ended before that.
     pub upload_due: Duration,
     pub was_prompt: bool,
+    /// From when later uploads were clearly quicker than its own, so that its carrier's link is thin.
+    pub outrun_at: Option<Duration>,
     /// When it was sent, its upload last progressed, or the one before it was dispersed.
     pub waits_since: Duration,
     /// When its carrier has called it dispersed, once it has.
@@ -55,16 +59,21 @@ impl Sending {
 
     /// From when the batch no longer relies on it, if others may be ahead for so long a `window`.
     fn given_up_at(&self, window: Duration) -> Option<Duration> {
+        // An upload can still be taken back at no cost to the log.
+        if let (Stage::Sent, Some(at)) = (self.stage, self.outrun_at) {
+            return Some(at + UPLOAD_OVERTAKEN_FOR);
+        }
         // The hedge of a batch that is truly parked is answered from the log, and is no repeat.
         let window = if self.stage == Stage::Parked { OVERTAKEN_FOR } else { window };
         let orphaned_at = self.orphaned_at.filter(|_| self.stage < Stage::Parked);
         // A batch in a queue that moves is mostly sealed before a hedge could win, and one that has
-        // just been dispersed is mostly certified.
+        // just been dispersed is mostly certified. On a thin link, though, every step is slow.
         let moved_at = match self.stage {
             Stage::Received => Some(self.waits_since + window),
             Stage::Dispersed => Some(self.dispersed_at),
             _ => None,
         };
+        let moved_at = moved_at.filter(|_| self.outrun_at.is_none());
         let overtaken_at = self.overtaken.and_then(|(_, at)| moved_at.max(Some(at + self.grace)));
         Some(orphaned_at.into_iter().chain(overtaken_at).min()? + window)
     }
@@ -118,6 +127,18 @@ impl Flight {
 
     pub fn is_at(&self, validator: ValidatorId) -> bool {
         self.sendings.iter().any(|it| it.validator == validator && it.orphaned_at.is_none())
+    }
+
+    /// Whether it has been dispersed or hedged, and is not late. A batch that is sent now will then
+    /// hardly be ordered before it.
+    pub fn is_well_ahead(&self, now: Duration) -> bool {
+        let is_on_time = |it: &Sending| {
+            it.overtaken
+                .is_none_or(|(_, at)| it.stage >= Stage::Certified && now < at + TOLERATED_DELAY)
+        };
+        let is_ahead =
+            |it: &Sending| it.stage >= Stage::Dispersed || Some(it.sent_at) > self.sent_at;
+        self.sendings.iter().any(|it| is_ahead(it) && is_on_time(it))
     }
 
     /// From when it relies on none of its sendings.
@@ -221,13 +242,20 @@ impl Flights {
                 (sending.stage, sending.waits_since) = (Stage::Received, now);
                 sending.was_prompt = now < sending.upload_due;
                 sending.overtaken.take_if(|(by, _)| *by == Stage::Received);
+                sending.outrun_at.take_if(|at| now < *at);
                 prompt = sending.was_prompt.then_some((sending.sent_at, length)).or(prompt);
             }
         }
         let Some((sent_at, bytes)) = prompt.filter(|_| !is_home) else { return };
         for other in self.comparable_with(bytes) {
             if other.call != call && other.stage == Stage::Sent && other.sent_at < sent_at {
-                other.overtaken.get_or_insert((Stage::Received, now.max(other.upload_due)));
+                // On a shared link, all uploads go at about the same rate.
+                let alike = (now - sent_at)
+                    .mul_f64(other.on_the_way as f64 / bytes.max(LEAST_UPLOAD_BYTES) as f64);
+                let due = other.upload_due.max(other.sent_at + 2 * alike);
+                other
+                    .overtaken
+                    .get_or_insert((Stage::Received, *other.outrun_at.get_or_insert(now.max(due))));
             }
         }
     }

@@ -22,7 +22,7 @@ mod resigning;
 mod speeds;
 mod standing;
 mod stream;
-mod upload_window;
+mod upload_times;
 mod usual;
 
 pub(crate) use back_off::BackOff;

@@ -87,6 +87,8 @@ pub const COMPARE_EVERY: Duration = Duration::from_secs(3);
 
 /// For how long a sending may be overtaken at least, before it is hedged.
 pub const OVERTAKEN_FOR: Duration = Duration::from_millis(300);
+/// The same for an upload that is late already.
+pub const UPLOAD_OVERTAKEN_FOR: Duration = Duration::from_millis(150);
 /// A carrier that calls a batch parked sooner than this is believed only then, unless saves are quicker.
 pub const SOONEST_PARKED: Duration = Duration::from_millis(500);
 /// It may take that much longer for each time that it doubles what its lane has had, so often at most.
@@ -118,19 +120,35 @@ pub const MOST_REFUSERS: usize = 4;
 /// For how long all batches go through one lane, after one was stale that could have been parked.
 pub const UNPARKED_FOR: Duration = Duration::from_secs(2);
 
-/// If so many streams have uploads, or late ones, the gateway's own link is taken to be full.
-pub const MOST_UPLOADING_STREAMS: usize = 4;
+/// If so many streams have late uploads, the gateway's own link is taken to be full.
 pub const MOST_LATE_STREAMS: usize = 2;
+/// Uploads to several carriers may together have as many bytes as that link passes in this time.
+pub const OWN_QUEUE: Duration = Duration::from_millis(250);
 /// How many batches a carrier may hold without having dispersed them.
 pub const MOST_QUEUED: usize = 2;
-/// Full batches that are uploading at once, and the time that each may add to the round trip.
+/// Full batches that are uploading at once to one carrier.
 pub const UPLOADS: usize = 2;
+/// The most that an upload is allowed for its lane's dispersal, and for what is usual.
 pub const UPLOAD_TIME: Duration = Duration::from_millis(200);
-/// The size of a batch before the way to its carrier is measured, and the least that measuring can
-/// make it. It grows at most so many times with each batch.
+pub const LONGEST_USUAL_UPLOAD: Duration = Duration::from_secs(1);
+/// The size of a batch before any upload is timed, and the least that timing can make it. It grows
+/// at most so many times with each batch.
 pub const FIRST_UPLOAD_BYTES: usize = 64_000;
 pub const UPLOAD_GROWTH: usize = 4;
 pub const LEAST_UPLOAD_BYTES: usize = 32_000;
+/// A near lane may be given this much, however small its certified batches have been.
+pub const FIRST_NEAR_BYTES: usize = 1_000_000;
+/// A smaller upload is not timed, and so much of each time is taken for the work of the machines.
+pub const LEAST_MEASURED_BYTES: usize = 30_000;
+pub const UPLOAD_NOISE: Duration = Duration::from_millis(10);
+/// An upload to an untried carrier is expected to take so many times as long as is usual.
+pub const UNTRIED_UPLOAD: f64 = 2.0;
+/// For how long an upload shows what a link does now.
+pub const RECENT_UPLOADS: Duration = Duration::from_secs(2);
+/// The time for a batch's upload and dispersal, in any lane. In a slow log it is this share of a
+/// save, so that the window still holds a large load.
+pub const CARRYING_TIME: Duration = Duration::from_millis(400);
+pub const CARRYING_SHARE: f64 = 0.4;
 /// After so many broken uploads of one batch, batches are kept to half its size, for this long.
 pub const MOST_BROKEN_UPLOADS: u32 = 3;
 pub const SMALL_BATCHES_FOR: Duration = Duration::from_secs(60);
@@ -138,8 +156,11 @@ pub const SMALL_BATCHES_FOR: Duration = Duration::from_secs(60);
 pub const SLOWEST_UPLOAD: f64 = 4000.0;
 /// Batches are spaced so that about this many are unanswered, since a full window would stop all sending.
 pub const BATCHES_PER_SAVE: u32 = 24;
+/// Once the oldest batch has waited this long, only half of the window is used. The rest is then free
+/// for the backlog when the stall ends.
+pub const STALL: Duration = Duration::from_secs(5);
 /// Full batches are never spaced further than this.
-pub const BACKLOG_SPACING: Duration = Duration::from_millis(20);
+pub const BACKLOG_SPACING: Duration = Duration::from_millis(10);
 /// The longest pause between batches that a validator's advice can bring about.
 pub const LONGEST_INTERVAL: Duration = Duration::from_secs(1);
 

@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, ValidatorId};
+use tidelog_core::{CarryEvent, LaneSpeed, ValidatorId};
 
 use super::network::Network;
 use super::parameters::*;
 use super::penalty::Penalty;
-use super::speeds::Speeds;
+use super::speeds::{Speeds, Way};
 use super::standing::Standing;
 use super::stream::Stream;
+use super::upload_times::UploadTimes;
 use crate::calls::CallId;
 
 #[derive(Clone, Debug, Default)]
@@ -29,6 +30,7 @@ pub struct Pool {
     /// When the streams are next compared with those that it wants.
     review_at: Duration,
     pub speeds: Speeds,
+    pub upload_times: UploadTimes,
     /// The length of the last batch, which the spares should suit.
     pub batch_bytes: usize,
 }
@@ -42,8 +44,9 @@ impl Pool {
         self.streams.iter().find(|it| it.id == call)
     }
 
-    pub fn get_mut(&mut self, call: CallId) -> Option<&mut Stream> {
-        self.streams.iter_mut().find(|it| it.id == call)
+    /// The stream `call`, with the times that its uploads go by and add to.
+    pub fn get_mut(&mut self, call: CallId) -> Option<(&mut Stream, &mut UploadTimes)> {
+        Some((self.streams.iter_mut().find(|it| it.id == call)?, &mut self.upload_times))
     }
 
     pub fn to(&self, validator: ValidatorId) -> Option<&Stream> {
@@ -56,6 +59,11 @@ impl Pool {
 
     pub fn standing_mut(&mut self, validator: ValidatorId) -> &mut Standing {
         self.standings.entry(validator).or_default()
+    }
+
+    /// What a batch can expect of `validator`, which states that `speed`.
+    pub fn way(&self, now: Duration, validator: ValidatorId, speed: Option<LaneSpeed>) -> Way {
+        self.speeds.way(speed, self.upload_times.seconds_per_byte(now, validator))
     }
 
     /// What is held against the carrier of `stream`. A hedge had better go to one that has just served.
@@ -135,7 +143,7 @@ impl Pool {
                 standing.note_latency(now, now - stream.opened_at);
                 // Home's stream is never opened anew, so one late first advice would count against it for good.
                 let least = standing.latency.filter(|_| stream.is_home);
-                stream.window.note_round_trip(least.unwrap_or(now - stream.opened_at) / 2);
+                stream.note_round_trip(least.unwrap_or(now - stream.opened_at) / 2);
                 self.review_at = Duration::ZERO;
             }
             standing.silence.answered(silence);
@@ -152,7 +160,7 @@ impl Pool {
 
     fn silent_at(&self, stream: &Stream) -> Duration {
         // A lost packet takes two round trips to come again.
-        let repeated = (HEARD_EVERY + stream.window.round_trip() * 2).min(2 * SILENCE);
+        let repeated = (HEARD_EVERY + stream.round_trip() * 2).min(2 * SILENCE);
         stream.heard_at + self.standing(stream).silence.get().max(repeated)
     }
 
@@ -193,7 +201,7 @@ impl Pool {
             return;
         }
         self.speeds = Speeds::among(self.streams.iter().filter_map(|it| it.advice?.speed));
-        self.share_upload_window();
+        self.upload_times.review(now, network.home());
         self.streams.iter_mut().for_each(|it| it.cool(now));
         let is_used =
             |it: &Stream| is_busy(it.id) || it.used_at.is_some_and(|at| now < at + MEMORY);
@@ -227,15 +235,6 @@ impl Pool {
         self.review_at = now + REVIEW_EVERY;
     }
 
-    /// Lets the unused streams begin with batches that the gateway's own link has been seen to take.
-    fn share_upload_window(&mut self) {
-        let used = self.streams.iter().filter(|it| !it.is_home && it.used_at.is_some());
-        if let Some(window) = used.map(|it| it.window).max_by_key(|it| it.batch_bytes()) {
-            let unused = self.streams.iter_mut().filter(|it| it.used_at.is_none());
-            unused.for_each(|it| it.window.begin_like(window));
-        }
-    }
-
     /// The validators to which it wants streams besides home and those that are in use.
     fn spares(
         &self,
@@ -250,7 +249,10 @@ impl Pool {
         let present = self.standings.iter().filter(|(id, it)| is_free(**id) && !it.is_absent(now));
         let cost = |id: ValidatorId, it: &Standing| {
             let speed = it.speed.filter(|(_, at)| now < *at + SPEED_MEMORY).map(|(it, _)| it);
-            let slowness = self.speeds.dispersal(speed, self.batch_bytes) + self.speeds.lag(speed);
+            let way = self.way(now, id, speed);
+            let slowness = way.upload(self.batch_bytes)
+                + way.dispersal(self.batch_bytes)
+                + self.speeds.lag(speed);
             let change = AWAY * u32::from(self.to(id).is_none());
             Some(it.latency? + it.penalty.get(now) + slowness + change)
         };

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tidelog_core::{Beat, Block, PayerHeader, Timestamp};
 
-use crate::window::WINDOW;
+use crate::window::IN_DOUBT;
 
 /// The most by which running time grows between two readings of the monotonic clock. A longer step
 /// is a pause of the process or a leap of that clock.
@@ -81,7 +81,7 @@ impl Age {
 /// The running time since a batch was answered, found by walking the chain backwards and adding up
 /// what later batches give as `elapsed`.
 ///
-/// The next [`WINDOW`] batches do not count, since they may have been signed before it was
+/// The next [`IN_DOUBT`] batches do not count, since they may have been signed before it was
 /// answered. That ends at an empty batch: the times from there on begin after all earlier answers.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Elapsed {
@@ -97,7 +97,7 @@ impl Elapsed {
     /// Turns the time since the batch `later` into that since the one before it, which is `earlier`.
     pub fn step_back(&mut self, later: &PayerHeader, earlier: &PayerHeader) {
         self.uncounted.push_back(Duration::from_millis(later.part.elapsed));
-        let in_doubt = if later.length == 0 || earlier.length == 0 { 0 } else { WINDOW };
+        let in_doubt = if later.length == 0 || earlier.length == 0 { 0 } else { IN_DOUBT };
         let certain = self.uncounted.drain(..self.uncounted.len().saturating_sub(in_doubt));
         self.counted = certain.fold(self.counted, Duration::saturating_add);
     }

@@ -28,7 +28,7 @@ use super::packing::{Packed, Packing, Selection, Size};
 use super::pending::{Backlog, Pending, Postponed};
 use super::reader::Proven;
 use crate::data::{Link, Number, Request, Signing, Tip, is_takeover};
-use crate::window::WINDOW;
+use crate::window::{IN_DOUBT, WINDOW};
 
 /// What gRPC's libraries take by default, less a page's own fields. A payee that does not ask for parts gets each
 /// batch in one page, so none is made larger.
@@ -373,6 +373,8 @@ impl Writer {
             false => self.select(packed.size, packed.selection.cancels_below)?.pack(),
         };
         let since = self.unanswered.back().map_or(self.tip_at, |last| last.signed_at);
+        // Its `elapsed` will age the keys of every batch but the last few, so those must be answered.
+        let since = if self.unanswered.len() > IN_DOUBT { running } else { since };
         self.append(since..running, clock, selection, &batch?)
     }
 
@@ -445,6 +447,10 @@ impl Writer {
         let (batch, keys) = match self.unanswered.pop_front_if(|it| it.digest == digest) {
             Some(own) => {
                 self.tip_at = own.signed_at;
+                // The time until now must not age this one.
+                if let Some(last) = self.unanswered.get_mut(IN_DOUBT - 1) {
+                    last.signed_at = running;
+                }
                 self.rests_below = own.numbers.end;
                 let requests = self.pending.within(own.numbers).map(|(_, request)| request);
                 let keys = match own.is_recalled {

@@ -343,7 +343,7 @@ fn a_log_that_is_always_slow_brings_few_hedges_and_no_takeover() {
     firm.assert_no_takeover();
 }
 
-/// With saves of 3 s, the 32 unanswered batches hold its load only if all of them are large.
+/// With saves of 3 s, the unanswered batches hold its load only if they are large.
 #[test]
 fn a_large_firm_keeps_up_with_few_hedges_while_the_order_is_slow_and_uneven() {
     let mut firm = Firm::new(48, 12, |world| {

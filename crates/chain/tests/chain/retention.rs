@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_chain::{Age, Answer, Config, Outbox, Role, Stated, WINDOW};
+use tidelog_chain::{Age, Answer, Config, IN_DOUBT, Outbox, Role, Stated};
 use tidelog_core::{Beat, Slot};
 
 use crate::copy::{Copy, KEEP, config};
@@ -39,7 +39,7 @@ fn paid(since: Duration) -> (World, Copy) {
 
 /// Has a thief sign that a week has passed, in more batches than a writer can have unanswered.
 fn forge_a_week(world: &mut World) {
-    for _ in 0..2 * WINDOW {
+    for _ in 0..2 * IN_DOUBT {
         let key = format!("stolen at {}", world.log.slots.len());
         append(world, WEEK.as_millis() as u64, &batch_of(&key), |_| ());
     }
@@ -184,10 +184,10 @@ fn a_key_is_cancelled_after_a_pause_that_is_longer_than_its_deadline() {
 #[test]
 fn keys_do_not_age_while_no_gateway_runs() {
     let (mut world, mut writer) = paid(Duration::ZERO);
-    (0..2 * WINDOW).for_each(|key| _ = world.pay(&mut writer, &key.to_string()));
+    (0..2 * IN_DOUBT).for_each(|key| _ = world.pay(&mut writer, &key.to_string()));
     world.idle(10 * KEEP);
     writer.restart(world.now);
-    (0..2 * WINDOW).for_each(|key| _ = world.pay(&mut writer, &format!("later {key}")));
+    (0..2 * IN_DOUBT).for_each(|key| _ = world.pay(&mut writer, &format!("later {key}")));
     let mut empty = world.start(config(0));
     assert_knows_k(&mut world, &mut empty);
 }

@@ -1,6 +1,8 @@
 //! One story for each way in which a nearly right design pays twice or gives a false answer.
 
-use tidelog_chain::{Admission, Answer, Config, Question, Role, WINDOW};
+use std::time::Duration;
+
+use tidelog_chain::{Admission, Answer, Config, IN_DOUBT, Question, Role};
 use tidelog_core::*;
 
 use crate::copy::{Copy, KEEP, config, request, today};
@@ -133,7 +135,7 @@ fn batches_that_were_signed_before_a_key_was_answered_do_not_age_it() {
     grow(&mut world, &mut first, 3);
     // The log stalls for far longer than keys are kept, and then orders a whole window at once.
     append(&mut world, 0, &batch_of("k"), |_| ());
-    for number in 1..WINDOW {
+    for number in 1..IN_DOUBT {
         append(&mut world, KEEP.as_millis() as u64, &batch_of(&number.to_string()), |_| ());
     }
     // The log goes on, while no gateway runs that could tell an application of the outcome.
@@ -142,6 +144,39 @@ fn batches_that_were_signed_before_a_key_was_answered_do_not_age_it() {
     let mut empty = world.start(config(0));
     world.pay(&mut empty, "k");
     assert_eq!(world.log.count("k"), 1);
+}
+
+#[test]
+fn no_time_before_a_batchs_answer_ages_it_however_many_are_unanswered() {
+    let mut world = World::new();
+    let mut copy = world.start_writer(config(0));
+    let first = world.log.chain().count();
+    world.save = seconds(3);
+    world.burst(&mut copy, "burst", 600);
+    // When each batch was signed and answered, to within a tick.
+    let (mut signed_at, mut answered_at, mut deepest) = (Vec::new(), Vec::new(), 0);
+    while !copy.payer.pending().is_empty() {
+        world.run_for(&mut copy, TICK);
+        let next_slot = copy.payer.tip().unwrap().next_slot;
+        let answered = world.log.chain().filter(|it| it.proof.slot < next_slot).count() - first;
+        answered_at.resize(answered, world.now);
+        signed_at.resize(answered + copy.payer.unanswered(), world.now);
+        deepest = deepest.max(copy.payer.unanswered());
+    }
+    assert!(deepest > IN_DOUBT + 16, "{deepest}");
+    let elapsed =
+        world.log.chain().skip(first).map(|it| it.proof.header.payer().unwrap().part.elapsed);
+    let elapsed = Vec::from_iter(elapsed.map(Duration::from_millis));
+    for (batch, answered_at) in answered_at.into_iter().enumerate() {
+        let mut age = Duration::ZERO;
+        for later in batch + IN_DOUBT + 1..elapsed.len() {
+            age += elapsed[later];
+            assert!(
+                age <= (signed_at[later] + TICK).saturating_sub(answered_at),
+                "{batch} {later}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -194,7 +229,7 @@ fn a_spare_pays_after_a_thief_has_signed_invalid_batches_and_false_times() {
     world.pay(&mut first, "paid");
     append(&mut world, 0, &batch_of("invalid"), |it| it.bytes = vec![1; it.bytes.len()].into());
     append(&mut world, 0, &Batch::of(["no envelope"]).unwrap(), |_| ());
-    for number in 0..2 * WINDOW {
+    for number in 0..2 * IN_DOUBT {
         append(&mut world, u64::MAX, &batch_of(&format!("stolen {}", number / 2)), |_| ());
     }
     let last_term =

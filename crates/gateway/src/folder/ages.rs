@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tidelog_chain::{Age, Preceding, WINDOW};
+use tidelog_chain::{Age, IN_DOUBT, Preceding};
 use tidelog_core::{Beat, OrderProof};
 
 /// Milliseconds on a history's clock, which runs only while a gateway does. Times before it began are negative.
@@ -113,7 +113,7 @@ impl Ages {
         for place in (0..self.segments.len()).rev() {
             in_doubt += self.segments[place].signed.batches;
             while let Signed { batches, elapsed } = self.segments[end - 1].signed
-                && in_doubt - batches > WINDOW
+                && in_doubt - batches > IN_DOUBT
             {
                 (in_doubt, end) = (in_doubt - batches, end - 1);
                 answered_by = answered_by.saturating_sub(elapsed);

@@ -130,6 +130,19 @@ fn one_account_brings_a_hundred_thousand_a_second() {
     measure("giant", &[giant, members()].concat(), 10..50, swing).assert_within(2500, 3000, 68);
 }
 
+/// That is 80% of what its link carries, from the first second on.
+#[test]
+fn one_account_brings_750_mbps_of_long_payments() {
+    let mut giant = outside(Load { bytes: LONG, ..firms([0], 44_000.0, 0.0)[0] });
+    (giant.shape, giant.link) = (|now| f64::from(now >= ms(15_000)), Some(940.0 * MBPS));
+    let mut world = World::new(1, [vec![giant], firms(1..40, 60_000.0, 0.3)].concat());
+    world.run(60, swing);
+    let (start, later) = (world.figures_of(0..1, 15..25), world.figures_of(0..1, 25..55));
+    println!("long giant: {later}; start {}", start.longest.as_millis());
+    assert!(start.longest <= ms(4000), "{start}");
+    later.assert_within(2500, 3000, 80);
+}
+
 #[test]
 fn bursts_after_idle_times_delay_little() {
     let bursts =

@@ -23,6 +23,8 @@ struct Chain {
     height: u64,
     /// The lane in which each has been taken.
     lanes: BTreeMap<u64, usize>,
+    /// The length of each that is parked.
+    parked: BTreeMap<u64, u32>,
     /// The sendings that wait for their batches to count.
     waiting: Vec<(usize, Job)>,
 }
@@ -154,8 +156,13 @@ impl World {
 
     /// Those of the payments that came in a period.
     pub fn figures(&self, seconds: Range<u64>) -> Figures {
+        self.figures_of(0..self.firms.len(), seconds)
+    }
+
+    /// The same for the waits of only some `firms`.
+    pub fn figures_of(&self, firms: Range<usize>, seconds: Range<u64>) -> Figures {
         let period = ms(1000 * seconds.start)..ms(1000 * seconds.end);
-        let firms = self.firms.iter();
+        let firms = self.firms[firms].iter();
         let of = |firm: &Firm| Vec::from_iter(firm.waits_in(&period, self.now));
         let quantile = |waits: &mut Vec<(Duration, usize)>, share: f64| {
             waits.sort_unstable();
@@ -187,7 +194,9 @@ impl World {
         let it = &mut self.firms[firm];
         it.wakes_at = self.now;
         let is_open = it.carriers.hear(self.now, Timestamp::NONE, &mut it.network, call, &event);
-        if let (Some(_), CarryEvent::Ordered(batch, _)) = (is_open, event) {
+        if let (Some(_), CarryEvent::Ordered(batch, proof)) = (is_open, event)
+            && proof.before.is_some()
+        {
             it.prove(self.now, [u64::from_le_bytes(*batch.0.first_chunk().unwrap())]);
         }
     }
@@ -390,12 +399,23 @@ impl World {
 
     fn take(&mut self, lane: usize, job: Job) {
         let chain = &mut self.chains[job.firm];
-        self.ordered.push((self.now, lane, job.bytes, chain.lanes.contains_key(&job.height)));
+        let is_repeat = chain.lanes.contains_key(&job.height);
+        let is_early = !is_repeat && job.height > chain.height + 1;
+        let lengths = chain.parked.values().copied().chain([job.bytes as u32]);
+        let is_stale = is_early && !self.room.holds(lengths);
+        self.ordered.push((self.now, lane, job.bytes, is_repeat || is_stale));
         self.lanes[lane].ordered.add(job.bytes);
+        if is_stale {
+            let proof = Box::new(OrderProof { before: None, ..self.blank.1.clone() });
+            let stale = CarryEvent::Ordered(digest(job.height), proof);
+            return self.tell(self.now + ms(100), lane, (job.firm, job.call), stale);
+        }
+        chain.parked.insert(job.height, job.bytes as u32);
         chain.lanes.entry(job.height).or_insert(lane);
         while chain.lanes.contains_key(&(chain.height + 1)) {
             chain.height += 1;
         }
+        chain.parked.retain(|height, _| *height > chain.height);
         chain.waiting.push((lane, job));
         self.answer(job.firm, job.height);
     }
