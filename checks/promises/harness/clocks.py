@@ -56,3 +56,9 @@ def set_clock(world, name: int | str, seconds_ahead: int):
     file = os.open(world.root / f"clock-{name}", os.O_WRONLY | os.O_CREAT)
     os.write(file, struct.pack("q", seconds_ahead))
     os.close(file)
+
+
+def boot(world, node: int):
+    """Makes what a stopped validator has noted of its clock look like that of an earlier boot."""
+    note, this_boot = world.data(node) / "clock-count", Path("/proc/sys/kernel/random/boot_id")
+    note.write_text(note.read_text().replace(this_boot.read_text().strip(), "an earlier boot"))

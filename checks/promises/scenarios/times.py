@@ -4,7 +4,7 @@ import time
 from functools import partial
 
 from promises.harness import clients, mirroring, payers, periods
-from promises.harness.clocks import HOUR, YEAR, give_clocks, present, set_clock, with_clock_of
+from promises.harness.clocks import HOUR, YEAR, boot, give_clocks, present, set_clock, with_clock_of
 from promises.harness.world import HEALS_WITHIN, MIRRORS, NODES, SMALL
 from promises.scenarios import faults, handovers
 from promises.scenarios.export import racing_exporters
@@ -78,7 +78,7 @@ def _set_clocks(world, ahead: dict[int, int]):
 
 
 def long_outage(world):
-    """All validators start a day later by their clocks, and wait until f + 1 are confirmed (N62)."""
+    """All validators start a day later by their clocks, within one boot and then in a new one (N62)."""
     give_clocks(world, [*NODES, "g"])
     world.found(SMALL)
     start_load(world, rate=200)
@@ -97,11 +97,23 @@ def long_outage(world):
             done = world.command(*words, env=with_clock_of(world, node))
             world.expect("N62", f"`clock confirm` ({done.stderr!r}) exits with", done.returncode, 0)
         world.note("most clocks are ahead")
+    _await_saving(world)
+    if not world.calm:
+        world.kill(*NODES)
+        _set_clocks(world, dict.fromkeys(NODES, 50 * HOUR))
+        set_clock(world, "g", 50 * HOUR)
+        for node in NODES:
+            boot(world, node)
+        world.start(*NODES)
+        _await_saving(world)
+    clients.finish(world)
+
+
+def _await_saving(world):
     for node in NODES:
         saves = partial(periods.logs_time, world, node)
         world.wait("N62", f"validator {node} to save again", saves, HEALS_WITHIN)
     time.sleep(5)
-    clients.finish(world)
 
 
 def retention(world):

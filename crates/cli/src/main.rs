@@ -86,7 +86,7 @@ enum Command {
     /// Make or rotate the key with which a party reads its payments
     #[command(subcommand)]
     ViewKey(view_key::Command),
-    /// Confirm a validator's clock, which it doubts after a leap or a long outage
+    /// Confirm a validator's clock, which it doubts after a leap
     #[command(subcommand)]
     Clock(clock::Command),
     /// Print a new token for the client port of one validator or mirror

@@ -97,15 +97,16 @@ pub(crate) fn trouble(summary: &Summary) -> Option<String> {
         return (ms >= OFF_MS)
             .then(|| format!("its clock is {seconds:.1} s {side} its peers' clocks: check NTP"));
     };
-    let against = match (count, summary.time) {
-        (Some(count), _) => format!("it has counted to {count}"),
-        (None, Some(time)) => format!("the log has reached {time}"),
-        (None, None) => "nothing vouches for that".into(),
-    };
-    Some(format!(
-        "it doubts its clock, which shows {wall} though {against}: correct the clock, or if it is \
-         right, run `tidelog clock confirm --config FILE`"
-    ))
+    Some(match count {
+        Some(count) => format!(
+            "it doubts its clock, which shows {wall} though it has counted to {count}: correct the \
+             clock, or if it is right, run `tidelog clock confirm --config FILE`"
+        ),
+        None => format!(
+            "it doubts its clock, which shows {wall}, since its peers name earlier times or too few \
+             of them have answered: correct the clock if it is wrong"
+        ),
+    })
 }
 
 pub(crate) fn describe(summary: &Summary, status: &mut Status, details: &mut Vec<String>) {

@@ -1,4 +1,5 @@
-//! The tasks that take the operator's confirmations of the clock, and log its troubles (rule T4).
+//! The tasks that take the operator's confirmations of the clock, store its count, and log its
+//! troubles (rule T4).
 
 use std::fs;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use crate::status::StatusBoard;
 /// A doubt that the peers end within a few round trips is not logged.
 const LOG_AFTER: Duration = Duration::from_secs(3);
 
-/// Passes the operator's notes on to ordering, and deletes each once the clock is believed.
-pub(crate) async fn take_confirmations(config: Arc<Config>, board: Arc<StatusBoard>) {
+/// Passes the operator's notes on to ordering, and deletes each once the clock is believed and a
+/// restart would know that.
+pub(crate) async fn keep_notes(config: Arc<Config>, board: Arc<StatusBoard>) {
     loop {
         let path = config.data().join(NOTE);
         let (note, path) = match spawn_blocking(move || (read_note(&path), path)).await {
@@ -25,12 +27,17 @@ pub(crate) async fn take_confirmations(config: Arc<Config>, board: Arc<StatusBoa
             board.confirmation.send_replace(note);
         }
         tokio::time::sleep(LOOK_EVERY).await;
-        if let Some(note) = note
-            && board.summary().is_some_and(|it| it.clock_doubt.is_none())
-        {
-            tracing::info!("its operator has confirmed its clock, which showed {}", note.wall);
-            _ = spawn_blocking(move || fs::remove_file(path)).await;
-        }
+        let Some(summary) = board.summary() else { continue };
+        let confirmed = note.filter(|_| summary.clock_doubt.is_none());
+        let board = board.clone();
+        let write = move || {
+            board.clock_keeper.iter().for_each(|it| it.keep(&summary));
+            if let Some(note) = confirmed {
+                tracing::info!("its operator has confirmed its clock, which showed {}", note.wall);
+                _ = fs::remove_file(path);
+            }
+        };
+        _ = spawn_blocking(write).await;
     }
 }
 

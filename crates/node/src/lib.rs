@@ -5,6 +5,7 @@
 //! whose files were written by [`found`].
 
 mod clock;
+mod clock_memory;
 mod clock_watch;
 pub mod config;
 mod epochs;

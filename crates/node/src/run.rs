@@ -195,7 +195,7 @@ async fn serve(
     tokio::spawn(board.clone().sample());
     tokio::spawn(board.clone().watch_room());
     tokio::spawn(board.clone().publish());
-    tokio::spawn(clock_watch::take_confirmations(config.clone(), board.clone()));
+    tokio::spawn(clock_watch::keep_notes(config.clone(), board.clone()));
     tokio::spawn(clock_watch::log_troubles(board.clone()));
     tokio::spawn(observer::run(board.clone()));
     let (changes, proven) = (epochs.watch_known(), epochs.keys.watch_proven());

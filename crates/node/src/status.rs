@@ -16,6 +16,7 @@ use tidelog_store::{Accused, Store};
 use tokio::sync::{Notify, watch};
 
 use crate::clock::{self, Confirmation};
+use crate::clock_memory::Keeper;
 use crate::epochs::{Epochs, Known, Role};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
@@ -57,6 +58,8 @@ pub(crate) struct StatusBoard {
     pub quota_use: Arc<QuotaUse>,
     pub disk: DiskWatch,
     pub always_believes_clock: bool,
+    /// Where the count of its clock outlasts the process.
+    pub clock_keeper: Option<Keeper>,
     /// The operator's last word on the clock, for ordering to go by.
     pub confirmation: watch::Sender<Option<Confirmation>>,
     stores: OnceLock<(Arc<Store>, Reader)>,
@@ -134,6 +137,7 @@ impl StatusBoard {
             quota_use: Arc::new(QuotaUse::new(&*cluster.committee)),
             disk: DiskWatch::start(),
             always_believes_clock: config.always_believes_clock(),
+            clock_keeper: Keeper::open(config),
             confirmation: watch::Sender::new(None),
             stores: OnceLock::new(),
             is_shard: me.is_shard(),
@@ -178,9 +182,10 @@ impl StatusBoard {
         notes.summary.as_ref().is_some_and(|(it, _)| it.epoch == epoch && it.left_over.is_empty())
     }
 
-    /// The batches that it does hold so.
+    /// Those of the batches that it does hold so which it may hand on now.
     pub fn left_over(&self) -> Vec<(Header, BlockNumber)> {
-        self.notes.lock().summary.as_ref().map(|(it, _)| it.left_over.clone()).unwrap_or_default()
+        let notes = self.notes.lock();
+        notes.summary.as_ref().map(|(it, _)| it.to_hand_on().to_vec()).unwrap_or_default()
     }
 
     pub fn log_stores(&self) -> Option<&LogStores> {

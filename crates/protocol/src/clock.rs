@@ -1,17 +1,22 @@
 //! A validator's clock: when it is believed, and which timestamps and beats it allows (rules T1,
 //! T2, T4 and T5).
 //!
-//! The *count* is the time that was last believed, plus the uptime since. Only the wall clock ever
-//! sets it. The log and the peers can give a reason to believe the wall clock, and nothing more, so
-//! liars cannot move a clock that is right.
+//! The *count* is the time that was last believed, plus the uptime since. The *base* is the count
+//! without its steps, and a wall clock is believed within a minute of it. Both last for one boot of
+//! the machine. Only the wall clock ever sets the count, so liars cannot move a right clock.
 //!
-//! A validator whose head has no time believes any clock, or no log could begin. But it may only
-//! have missed the blocks. So it names that time to nobody, and judges it once the blocks come.
+//! Peers move a base only until it reaches the time that they name, and nobody names a time beyond
+//! the reach of its own base. So vouching takes no clock further than one could go alone.
+//!
+//! After a boot there is no base, and an outage looks just like a clock that is ahead. The
+//! validator then votes by its wall clock unless its peers contradict that, and names no time. It
+//! gets a base once a new block or f + 1 peers agree with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{Beat, Block, Timestamp, ValidatorId};
+use serde::{Deserialize, Serialize};
+use tidelog_core::{Beat, Block, Timestamp, ValidatorId, ValidatorSet};
 
 use crate::env::Env;
 use crate::wire::ClockReport;
@@ -24,15 +29,14 @@ pub const MOST_BEHIND: Duration = Duration::from_secs(2);
 pub const FAR_AHEAD: Duration = Duration::from_secs(5);
 /// Two times agree if they differ by at most this much.
 pub const LARGEST_STEP: Duration = Duration::from_secs(60);
-/// The steps of a wall clock within so long a time are also judged by their sum.
-const STEPS_ADD_UP_FOR: Duration = Duration::from_secs(24 * 3600);
-/// The longest for which a validator can be off or suspended, and still believe its clock unaided.
-pub const LONGEST_ABSENCE: Duration = Duration::from_secs(30 * 60);
-/// After so long a doubt, a blind count gives way to the wall clock if the head still has no time.
-const FOUNDERS_WAIT: Duration = Duration::from_secs(30);
+/// No time further than this from the base is named. The rest of [`LARGEST_STEP`] lets a peer
+/// believe a clock that differs a little from the named time.
+const REACH: Duration = Duration::from_secs(55);
+/// The base moves to the count this often, so that a clock which drifts can be corrected in steps.
+const BASE_LASTS: Duration = Duration::from_secs(24 * 3600);
 /// The least running time from one beat to the next.
 pub const BEAT: Duration = Beat::LENGTH;
-/// For how long the time that a peer has named counts. Pings are more frequent in any cluster.
+/// For how long the time that a peer has named vouches. Pings are more frequent in any cluster.
 const RECENT: Duration = Duration::from_secs(30);
 
 /// One look at the machine's clocks. Until the next, both run on with the orderer's time.
@@ -51,29 +55,30 @@ pub struct ClockReading {
 pub struct ClockDoubt {
     /// What the wall clock shows.
     pub wall: Timestamp,
-    /// What it would show if it had not been set. There is none after a start or a long suspension.
+    /// What it would show if it had not been set. There is none after a boot.
     pub count: Option<Timestamp>,
     /// Whether f + 1 peers name the count, so that the validator goes on voting by that.
     pub is_seconded: bool,
 }
 
-/// What a validator has believed so far. It goes by the machine's uptime, and so outlasts an orderer
-/// that a failed write has ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a validator has believed since its machine booted. It goes by the uptime, and so outlasts
+/// an orderer and a process, but it means nothing in another boot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockMemory {
-    count: Option<Anchor>,
-    /// The count as it would be without the steps that it has lately believed unaided.
-    base: Option<Anchor>,
-    /// The highest that the count has been since it began, or was last confirmed.
-    highest: Option<Timestamp>,
-    /// The wall clock that began the count, while that rests only on a head without a time.
-    unvouched: Option<Timestamp>,
-    /// That of the last look.
-    uptime: Duration,
+    count: Anchor,
+    base: Anchor,
+}
+
+impl ClockMemory {
+    /// Whether nothing but time has passed since the `earlier` one, so that it need not be stored.
+    pub fn follows_from(&self, earlier: &Self) -> bool {
+        let expected = earlier.count.at(self.count.uptime);
+        self.base == earlier.base && gap(expected, self.count.time) <= MOST_AHEAD / 10
+    }
 }
 
 /// A time, and the uptime at which it held.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Anchor {
     time: Timestamp,
     uptime: Duration,
@@ -85,8 +90,27 @@ impl Anchor {
     }
 }
 
+fn gap(a: Timestamp, b: Timestamp) -> Duration {
+    a.since(b).max(b.since(a))
+}
+
 fn agree(a: Timestamp, b: Timestamp) -> bool {
-    a.since(b).max(b.since(a)) <= LARGEST_STEP
+    gap(a, b) <= LARGEST_STEP
+}
+
+/// What a peer's clock shows at least and at most, however the delays were split.
+#[derive(Clone, Copy)]
+struct PeerClock {
+    least: Timestamp,
+    most: Timestamp,
+    is_recent: bool,
+}
+
+/// The greatest value that f + 1 of `values` reach.
+fn reached_by_f_plus_1(env: &Env, values: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut values = Vec::from_iter(values);
+    values.sort_unstable();
+    values.into_iter().nth_back(env.thresholds.f)
 }
 
 /// All its answers are as of the last [look](Self::look).
@@ -94,11 +118,17 @@ fn agree(a: Timestamp, b: Timestamp) -> bool {
 pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
-    pub memory: ClockMemory,
+    pub memory: Option<ClockMemory>,
     /// What each peer has last named, and how old that was at most when it came.
     named: BTreeMap<ValidatorId, (Anchor, Duration)>,
+    /// The peers that have answered a ping in this run, with a time or without.
+    answered: ValidatorSet,
     wall: Timestamp,
+    uptime: Duration,
+    believes: bool,
     is_seconded: bool,
+    /// Whether f + 1 peers are far behind the wall clock, and are most of all who have answered.
+    is_outvoted: bool,
     head_time: Timestamp,
     /// The head's beat, and since when this run has had it.
     beat: Option<(Beat, Duration)>,
@@ -109,32 +139,35 @@ impl Clock {
         self.reading = Some((reading, now));
     }
 
-    /// Takes what a `peer` says its clock shows, in an answer that took this `round_trip`. A peer
-    /// names nothing unless something vouches for its clock. An answer to no recent ping may be of any age, so its
-    /// time says nothing.
+    /// Takes what a `peer` says its clock shows, in an answer that took this `round_trip`. An
+    /// answer to no recent ping may be of any age, so it only ends what the peer said long ago.
     pub fn on_named(
         &mut self,
         peer: ValidatorId,
         time: Option<Timestamp>,
         round_trip: Option<Duration>,
     ) {
-        let uptime = self.memory.uptime;
+        self.answered.insert(peer);
+        let uptime = self.uptime;
+        let has_recent = self.named.get(&peer).is_some_and(|(it, _)| uptime <= it.uptime + RECENT);
         match (time, round_trip.filter(|it| *it <= RECENT)) {
             (Some(time), Some(age)) => _ = self.named.insert(peer, (Anchor { time, uptime }, age)),
-            (Some(_), None) => {}
-            (None, _) => _ = self.named.remove(&peer),
+            (Some(_), None) if has_recent => {}
+            _ => _ = self.named.remove(&peer),
         }
     }
 
     /// The seats may have other holders from now on.
     pub fn forget_peers(&mut self) {
-        self.named.clear();
+        (self.named, self.answered) = Default::default();
     }
 
     /// Applies rule T4 at `env.now`. A `head` vouches for the wall clock only if it `is_known`: the
     /// genesis on an empty disk must not be taken for a log that has no time yet.
     pub fn look(&mut self, env: &Env, head: &Block, is_known: bool) {
-        self.head_time = head.time().unwrap_or(Timestamp::NONE);
+        let head_time = head.time().unwrap_or(Timestamp::NONE);
+        let has_new_time = self.beat.is_some() && head_time > self.head_time;
+        self.head_time = head_time;
         if self.beat.is_none_or(|(beat, _)| beat != head.beat()) {
             self.beat = Some((head.beat(), env.now));
         }
@@ -142,98 +175,110 @@ impl Clock {
         let is_confirmed = std::mem::take(&mut reading.is_confirmed);
         let uptime = reading.uptime + env.now.saturating_sub(*read_at);
         let wall = Anchor { time: reading.wall, uptime: reading.uptime }.at(uptime);
-        if uptime > self.memory.uptime + LONGEST_ABSENCE {
-            self.memory.count = None;
-        }
-        (self.memory.uptime, self.wall) = (uptime, wall);
+        (self.wall, self.uptime) = (wall, uptime);
 
-        let fits_the_log =
-            |wall| head.time().is_some_and(|time| wall <= time.plus(LONGEST_ABSENCE));
-        // The time of an unchecked block may be a liar's, and of any age.
-        let is_checked = head.timing.is_some_and(|it| it.checked);
-        if let Some(first) =
-            self.memory.unvouched.take_if(|first| is_checked || fits_the_log(*first))
-        {
-            self.memory.count = self.memory.count.filter(|_| fits_the_log(first));
-        }
+        let behind = self.peers().filter(|it| it.most.plus(FAR_AHEAD) < wall).count();
+        self.is_outvoted = behind > env.thresholds.f.max(self.answered.len() - behind + 1);
 
-        let count = self.count();
-        self.memory.highest = count.filter(|_| !is_confirmed).and(count.max(self.memory.highest));
-        // The log's time is never ahead of a right clock, so such a count began at a wrong one.
-        // One that has only stepped back may itself have taken the log that far.
-        let has_no_count =
-            self.memory.highest.is_none_or(|it| it.plus(LARGEST_STEP) < self.head_time);
-        let asks_the_log = has_no_count && is_known;
-        let base = self.memory.base.filter(|_| count.is_some()).map(|it| it.at(uptime));
-        let is_near_base = |time| base.is_some_and(|base| agree(base, time));
-        // Clocks that creep ahead together are each within a minute of the others' last word. So
-        // only peers that are already beyond the base can vouch for leaving it.
-        let is_named = self.peers_name(env, |named| {
-            agree(named, wall) && (is_near_base(wall) || !is_near_base(named))
-        });
-        let is_vouched = is_confirmed || (asks_the_log && fits_the_log(wall)) || is_named;
-        let is_small_step = is_near_base(wall) && count.is_some_and(|count| agree(count, wall));
-        // Blind peers end no doubt, so the log's first time may be waiting for this very vote.
-        let has_waited = self.memory.count.is_some_and(|it| uptime >= it.uptime + FOUNDERS_WAIT);
-        let begins_anew =
-            has_no_count || (self.memory.unvouched.is_some() && !is_small_step && has_waited);
-        let is_blind = begins_anew && is_known && head.time().is_none();
-        if is_vouched || is_blind {
-            self.memory.unvouched = (!is_vouched).then_some(wall);
+        let count = Anchor { time: wall, uptime };
+        let fits_the_head = is_known && head.time().is_none_or(|time| agree(time, wall));
+        let base = match self.memory {
+            _ if is_confirmed => Some(count),
+            Some(memory) => self.base_that_bears_the_wall_clock(env, memory),
+            // The stored head does not count, since a machine may boot with the time of its halt.
+            None => {
+                ((fits_the_head && has_new_time) || self.peers_name(env, wall)).then_some(count)
+            }
+        };
+        if let Some(base) = base {
+            self.memory = Some(ClockMemory { count, base });
         }
-        let believes = is_vouched || is_blind || is_small_step;
-        if believes {
-            self.memory.count = Some(Anchor { time: wall, uptime });
-            let is_old = self.memory.base.is_some_and(|it| uptime >= it.uptime + STEPS_ADD_UP_FOR);
-            if is_confirmed || is_old || !is_near_base(wall) {
-                self.memory.base = self.memory.count;
+        // It must not stamp a batch in the moment before its peers can contradict it.
+        let has_asked = self.answered.len() + 1 >= env.thresholds.q;
+        self.believes = match self.memory {
+            Some(_) => base.is_some(),
+            None => !self.is_outvoted && (fits_the_head || has_asked),
+        };
+        self.is_seconded =
+            !self.believes && self.count().is_some_and(|it| self.peers_name(env, it));
+    }
+
+    /// The base to go on with, if the wall clock is to be believed.
+    fn base_that_bears_the_wall_clock(&self, env: &Env, memory: ClockMemory) -> Option<Anchor> {
+        let Self { wall, uptime, .. } = *self;
+        let count = memory.count.at(uptime);
+        let mut base = match uptime >= memory.base.uptime + BASE_LASTS {
+            true => Anchor { time: count, uptime },
+            false => memory.base,
+        };
+        let from = base.at(uptime);
+        if let Some(lacking) = gap(from, wall).checked_sub(REACH) {
+            let beyond_reach = self.vouchers(wall).map(|peer| match wall > from {
+                true => peer.least.since(from.plus(REACH)),
+                false => from.minus(REACH).since(peer.most),
+            });
+            let by = reached_by_f_plus_1(env, beyond_reach).unwrap_or_default().min(lacking);
+            if !by.is_zero() {
+                let time = if wall > from { from.plus(by) } else { from.minus(by) };
+                base = Anchor { time, uptime };
             }
         }
-        let is_seconded = |count| self.peers_name(env, |named| agree(named, count));
-        self.is_seconded = !believes && count.is_some_and(is_seconded);
+        let is_borne = agree(count, wall) || self.peers_name(env, wall);
+        (is_borne && agree(base.at(uptime), wall)).then_some(base)
     }
 
     fn count(&self) -> Option<Timestamp> {
-        self.memory.count.map(|it| it.at(self.memory.uptime))
+        self.memory.map(|it| it.count.at(self.uptime))
     }
 
-    /// What the peers' clocks show at least, going by their recent answers, with the round trips.
-    fn peers(&self) -> impl Iterator<Item = (Timestamp, Duration)> {
-        let recent = self.named.values().filter(|(it, _)| self.memory.uptime <= it.uptime + RECENT);
-        recent.map(|(it, round_trip)| (it.at(self.memory.uptime), *round_trip))
+    fn peers(&self) -> impl Iterator<Item = PeerClock> {
+        self.named.values().map(|(named, round_trip)| {
+            let least = named.at(self.uptime);
+            let is_recent = self.uptime <= named.uptime + RECENT;
+            PeerClock { least, most: least.plus(*round_trip), is_recent }
+        })
     }
 
-    /// Whether f + 1 peers name a time that `fits`.
-    fn peers_name(&self, env: &Env, fits: impl Fn(Timestamp) -> bool) -> bool {
-        self.peers().filter(|(named, _)| fits(*named)).count() > env.thresholds.f
+    /// The peers that have recently agreed with `time`.
+    fn vouchers(&self, time: Timestamp) -> impl Iterator<Item = PeerClock> {
+        self.peers().filter(move |it| it.is_recent && agree(it.least, time))
+    }
+
+    /// Whether f + 1 peers have recently agreed with `time`.
+    fn peers_name(&self, env: &Env, time: Timestamp) -> bool {
+        self.vouchers(time).count() > env.thresholds.f
     }
 
     /// How far the wall clock is ahead of f + 1 peers, or if negative behind them, however the
     /// delays were split. No vote rests on it.
     pub fn ahead_ms(&self, env: &Env) -> i64 {
-        let by_f_plus_1 = |gaps: &mut dyn Iterator<Item = Duration>| {
-            let mut gaps = Vec::from_iter(gaps);
-            gaps.sort_unstable();
-            gaps.into_iter().nth_back(env.thresholds.f).map_or(0, |it| it.as_millis() as i64)
+        let ms = |gap: fn(PeerClock, Timestamp) -> Duration| {
+            let gaps = self.peers().filter(|it| it.is_recent).map(|it| gap(it, self.wall));
+            reached_by_f_plus_1(env, gaps).map_or(0, |it| it.as_millis() as i64)
         };
-        let latest = self.peers().map(|(named, round_trip)| named.plus(round_trip));
-        by_f_plus_1(&mut latest.map(|it| self.wall.since(it)))
-            - by_f_plus_1(&mut self.peers().map(|(named, _)| named.since(self.wall)))
+        ms(|peer, wall| wall.since(peer.most)) - ms(|peer, wall| peer.least.since(wall))
     }
 
-    /// The timestamp to put on a batch or a cut, unless the clock is in doubt.
+    /// The timestamp to put on a batch or a cut. There is none while the clock is in doubt, or
+    /// while the peers would make it wait for long.
     pub fn believed(&self) -> Option<Timestamp> {
-        self.count().filter(|count| *count == self.wall)
+        (self.believes && !self.is_outvoted).then_some(self.wall)
+    }
+
+    /// Whether something speaks against the wall clock. Otherwise a timestamp lacks at most the
+    /// peers' first answers.
+    pub fn is_contradicted(&self) -> bool {
+        self.is_outvoted || (self.memory.is_some() && !self.believes)
     }
 
     pub fn doubt(&self) -> Option<ClockDoubt> {
         let Self { wall, is_seconded, .. } = *self;
-        self.believed().is_none().then(|| ClockDoubt { wall, count: self.count(), is_seconded })
+        (!self.believes).then(|| ClockDoubt { wall, count: self.count(), is_seconded })
     }
 
     /// The one time that it votes by, if it has one.
     pub fn known(&self) -> Option<Timestamp> {
-        if self.is_seconded { self.count() } else { self.believed() }
+        if self.is_seconded { self.count() } else { self.believes.then_some(self.wall) }
     }
 
     /// The time that has surely come.
@@ -291,7 +336,8 @@ impl Clock {
 
     /// What it says in answer to a ping.
     pub fn report(&self, now: Duration) -> ClockReport {
-        let time = self.believed().filter(|_| self.memory.unvouched.is_none());
+        let base = self.memory.filter(|_| self.believes).map(|it| it.base.at(self.uptime));
+        let time = base.map(|base| self.wall.clamp(base.minus(REACH), base.plus(REACH)));
         ClockReport { time, beat: self.highest_beat(now) }
     }
 }

@@ -101,7 +101,7 @@ pub enum Input {
     Covered(WitnessStamp, Duration),
     /// What the machine's clocks show. Until the first of these, the clock is in doubt (rule T4).
     Clock(ClockReading),
-    /// What the process's last orderer had in its [summary](Summary::clock_memory). It comes before any reading.
+    /// What the last orderer of this boot had in its [summary](Summary::clock_memory). It comes before any reading.
     ClockMemory(ClockMemory),
     /// For this long, more input has always been waiting when a poll was over. It affects only speed (rule V8).
     Busy(Duration),
@@ -461,8 +461,8 @@ pub struct Summary {
     pub clock_doubt: Option<ClockDoubt>,
     /// By how much its wall clock is surely ahead of those of f + 1 peers, or if negative, behind.
     pub clock_ahead_ms: i64,
-    /// What the next orderer of this process must know of the clock.
-    pub clock_memory: ClockMemory,
+    /// What the next orderer of this boot must know of the clock.
+    pub clock_memory: Option<ClockMemory>,
     /// The last block that may order a batch on a vote whose chunk is lost (rule K6), once that is known
     /// and the log has reached it. It is block 0 if no chunk was ever lost.
     pub restore_block: Option<BlockNumber>,
@@ -489,4 +489,12 @@ pub struct Summary {
     pub accused: Vec<ValidatorId>,
     /// Validators that it is not listening to, since they sent what no honest one does.
     pub ignored: Vec<ValidatorId>,
+}
+
+impl Summary {
+    /// Those of the [left-over](Self::left_over) batches that it may hand on now. Its witness may
+    /// yet show that the disk is old, and that they were sealed again in a lost history (rule H14).
+    pub fn to_hand_on(&self) -> &[(Header, BlockNumber)] {
+        if self.awaits_witness { &[] } else { &self.left_over }
+    }
 }

@@ -11,6 +11,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A late put undid the list of former witnesses](a-late-put-undid-the-list-of-witnesses.md)
 - [A late put undid the note in a bucket](a-late-put-undid-the-witness.md)
 - [A leaver forgot at a restart that its disk was old](an-exposed-leaver-forgot-that-at-a-restart.md)
+- [A leaver on an old disk handed on before its witness had answered](a-leaver-handed-on-before-its-witness-answered.md)
 - [A lost journal or a rollback forgot a former witness](former-witness-was-forgotten.md)
 - [A new witness hid an old disk](new-witness-hid-an-old-disk.md)
 - [A newcomer recovered though all its peers were up, and liars then stalled the log](a-newcomer-recovered-needlessly.md)
@@ -24,6 +25,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A witness that was left behind by a move forked the log](witness-left-behind-by-a-move.md)
 - [After a quota was lowered, a new disk stayed recovering while the log was idle](recent-blocks-over-a-lowered-quota.md)
 - [An old disk logged its accepted transactions a second time](an-old-disk-logged-its-batches-again.md)
+- [An old disk missed the copy of its batch after the number of seats had changed](a-recoded-copy-was-missed.md)
 - [An unmounted witness was believed](unmounted-witness-was-believed.md)
 - [Junk behind the index kept an idle validator restoring](junk-beside-a-lost-journal.md)
 - [Local tunnels made a validator drop its guards, and the log forked](tunnels-passed-for-a-rehearsal.md)

@@ -19,6 +19,9 @@ An intact disk could look the same if one recovery ended, and the epoch's end be
 | Store a new kind of record. | 0.4.0 would take it for damage at every start, so the format's version would have to rise. |
 | Take every unfinished recovery for an exposure. | A newest disk recovers too if its witness is lost, and G6 holds for that. |
 
+## What it cost
+No format changed. The end of an epoch that begins a recovery writes one more record, in a commit that it makes anyway. A leaver whose disk was exposed gives up its accepted transactions after a restart too, also any that its lost history had not saved, and their clients send those again.
+
 ## What remains
 By reading, a disk that is exposed only after its validator has begun to vote still lists that incarnation. A restart then forgets the exposure as before.
 

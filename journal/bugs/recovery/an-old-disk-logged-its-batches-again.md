@@ -23,8 +23,8 @@ A leaver gets no blocks, so it gives its batches up once its disk is exposed, wh
 After a recovery, a batch that really is void waits for the fence, which is a few blocks later.
 
 ## What remains
-The copy is still missed if the number of seats has changed in the lost history, since it then has another root. That is a known issue with an expected failure.
-So is a leaver that hands on before its witness has answered. One that restarts after that answer [is mended](an-exposed-leaver-forgot-that-at-a-restart.md).
+The copy was still missed [after a change in the number of seats](a-recoded-copy-was-missed.md), and by [a leaver that handed on before its witness had answered](a-leaver-handed-on-before-its-witness-answered.md). Both are mended.
+One that restarts after that answer [is mended](an-exposed-leaver-forgot-that-at-a-restart.md).
 By reading, the copy is also missed by a disk that nothing exposes until it has sealed again.
 
 ## Test

@@ -52,6 +52,19 @@ The proof needs the witness and the peers to be out of reach. While one of them 
 leave a word there, and none did. [The review](../../reviews/judging-the-last-wrong-answers.md#the-proofs) says why that allowed no new loss, and
 [a later fix](witness-was-not-told-of-damage.md) tells the witness.
 
+## A second attempt at what is left
+
+What remains is a crash before the witness is told, a witness that fails too, and a mirror. A clean stop tells the witness first. These ways were weighed, and none was built.
+
+| option | verdict |
+| --- | --- |
+| Tell the witness before the failed read returns. | The crash can still come between the read and that write. It also puts a bucket in the way of every reader. |
+| Tell the peers too. | It narrows only the case of two failed devices, and needs a new message that every peer stores and liars can forge. |
+| Note each read before it is made, and repeat those at a start. | A disk that takes no write could then serve no read, which takes its sound chunks away just when they are needed. |
+| Vote after a crash, but give no cue until everything is read. | It is exact for this case, but every crash would forbid any replacement for days. The next bit can flip right afterwards. |
+
+A forgotten finding leaves the disk as it would be if nobody had read that place. So this is one case of damage that nobody has read, which no rule can exclude.
+
 ## Tests
 
 `a_failed_read_is_remembered_though_the_bookmark_has_no_room_or_is_deleted_or_put_back` and

@@ -13,5 +13,8 @@ To its peers such a message is merely late, and the horizon covers its instance 
 ## Fix
 The checker forbids messages from the moment that no write of the witness is under way, and looks again after each such write.
 
+## What it cost
+Nothing in the product. The checker is weaker: it forbids nothing while a write of the witness is under way, so it misses a recovery that begins and ends within one such write.
+
 ## Test
 Seed 2938 of `three_thousand_histories_keep_every_promise`.

@@ -21,8 +21,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A stall left lanes unable to tick](a-stall-left-lanes-unable-to-tick.md)
 - [A statement gave a time to a payment that has none](untimed-payment-in-a-statement.md)
 - [A stopped validator's false tick moved the time by a year](a-stopped-validators-false-tick.md)
+- [A validator that believed a fast clock held up its lane](a-fast-clock-held-up-its-lane.md)
 - [A voter that alone waited for the time held up a view, and in vain](lone-waiter-held-up-a-view.md)
 - [After 1,024 takeovers, a counter of 0.3.0 looks like a statement](counter-of-0.3.0-carries-into-a-statement.md)
+- [After half an hour's outage, nothing was saved until operators came](an-outage-needed-operators.md)
+- [Clocks that crept ahead took turns at vouching for each other](clocks-took-turns-at-vouching.md)
 - [Clocks that were set right backdated payments](corrected-clocks-backdated-payments.md)
 - [Clocks that were wrong for seconds moved the log's time for a year](wrong-clocks-moved-the-time-for-good.md)
 - [Entries got past the carrier's wait for the time](the-carriers-hold-had-holes.md)

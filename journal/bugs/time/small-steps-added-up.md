@@ -28,7 +28,7 @@ Over f clocks that err alike with equal bases still move the time by a minute in
 those that are vouched for move their base to the wall clock, and vouch for the first group at the next step. Bases that are half a second apart are enough.
 
 The review proposed that a validator which is beyond its base on its peers' word alone keep that base, and name no time. That was not tried. By reading, one whose clock was put right by over a minute would then depend on its peers' answers for up to a day,
-and vouch for nobody meanwhile. It is a known issue, shown by `clocks_that_creep_ahead_from_different_bases_move_time_by_two_minutes_at_most`.
+and vouch for nobody meanwhile. [Another rule has mended it since.](clocks-took-turns-at-vouching.md)
 
 ## What it cost
 If all but f machines are paused together for over a minute in one day, and their uptimes stand still meanwhile, their operators must confirm the clocks. One such pause of over a minute needed that before.

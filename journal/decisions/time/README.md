@@ -5,7 +5,8 @@ How the log gets its time, and what deadlines and statements may conclude from i
 ## In force
 
 - A block's time is the highest of its timestamps, in milliseconds. [Voters wait for a timestamp that is ahead of their clocks, and refuse a leader's stale one](the-clock-rules.md). A validator believes a leap of its clock only if f + 1 peers or its operator confirm it.
-- If all honest clocks leap together, [no rule can be right and also keep saving](what-no-clock-rule-can-do.md). The clock rules pause the log in that case.
+- [A validator's count lasts for one boot](a-count-for-each-boot.md). After a boot the clocks of a quorum decide, so no outage needs an operator.
+- If all honest clocks leap together within one boot, [no rule can be right and also keep saving](what-no-clock-rule-can-do.md). The clock rules pause the log in that case.
 - An entry's time and the retention of idempotency keys [assume that at most f honest validators have wrong clocks](what-rests-on-clocks.md), and no rule can do without that.
 - In a block whose time no voter has checked, [a payment with a deadline means nothing](deadlines-in-unchecked-blocks.md), and its gateway signs it again.
 - A statement is [a read by topic with one slot on either side](agreed-time.md). Its period [has exact bounds](exact-periods.md), so it waits for no minute to end.

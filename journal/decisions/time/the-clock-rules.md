@@ -1,5 +1,7 @@
 # The clock rules of protocol 5
 
+*When a clock is believed [has changed since](a-count-for-each-boot.md).*
+
 **The problem.** Until protocol 4, a block's time was the median of minutes that lanes named in ticks. Entries did not carry a time, so a stall left them with a stale one, and a gate held them back until the ticks had caught up.
 That gate had to give up in the end, since the waiting validator's clock might be the wrong one. It grew to 567 lines and four kinds of patience. More than a dozen pages of this journal are its bugs, and four known issues that gave wrong times remained.
 A deadline needs more than it could ever give: a time in milliseconds that is bounded from both sides.

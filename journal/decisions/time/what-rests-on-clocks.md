@@ -21,8 +21,8 @@ wrong *wall* clocks beside true uptimes, which is the common fault. It cannot:
 
 An uptime begins anew at a start, so W get the same inputs in both, and date the entry D ahead. ∎
 
-An operator who confirms a clock is one of those inputs. That is why T4 asks for one after 30
-minutes, and why a false confirmation counts as a wrong clock.
+An operator who confirms a clock is one of those inputs. T4 asked for one after 30
+minutes, [until outages were to need none](a-count-for-each-boot.md). A false confirmation counts as a wrong clock.
 
 ## The retention of keys
 

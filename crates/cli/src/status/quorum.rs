@@ -83,7 +83,7 @@ fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Resu
     // A recovery needs q others that vote, so waiting mends nothing.
     let remedy = if statuses.clone().filter(|it| it.state() == State::Recovering).count() > f {
         TOO_MANY_RECOVER
-    } else if statuses.count() == n {
+    } else if statuses.clone().count() == n {
         "none is away, so see what their notes say"
     } else {
         "bring back those that are away, with their disks as they are"
@@ -93,6 +93,12 @@ fn require_in_rows(rows: &[Row], Thresholds { n, f, q, .. }: Thresholds) -> Resu
         "there is no quorum, so nothing can be saved: it takes {q} of the {n} validators, {voting} are seen \
          to vote, and {working} of those make progress\n\
          remedy: {remedy}"
+    );
+    // With f + 1 that believe their clocks, the others either follow those or go on by their counts.
+    ensure!(
+        statuses.filter(|it| it.can_vote() && !it.clock_in_doubt).count() > f,
+        "too few validators believe their clocks, so the log's time may stand still, and saving with it\n\
+         remedy: see \"TidelogClockInDoubt\" in docs/runbooks/clocks.md"
     );
     Ok(())
 }

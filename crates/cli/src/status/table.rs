@@ -97,7 +97,7 @@ fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
         id,
         name,
         match status.membership() {
-            Membership::Member if status.state() == State::Voting && !status.can_vote() => {
+            Membership::Member if status.state() == State::Voting && status.chunk_store_full => {
                 "full".into()
             }
             Membership::Member if status.shard && status.state().is_at_work() => "shard".into(),

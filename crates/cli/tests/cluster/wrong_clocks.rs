@@ -20,6 +20,7 @@ use crate::gateway::harness::{counted, send, start};
 use crate::harness::{Cluster, TIMEOUT, until};
 
 const HOUR_S: i64 = 3600;
+const COUNT: &str = "clock-count";
 
 /// A validator whose wall clock is ahead by some seconds. Dropping it stops it.
 struct Skewed {
@@ -121,8 +122,28 @@ fn refuses_for_its_clock(cluster: &Cluster, node: usize) {
     until("it says why", || cluster.refusal(&args).contains("doubts its clock"));
 }
 
+/// Makes the stopped validators' machines look as if they had booted.
+fn boot(cluster: &Cluster) {
+    for node in 0..4 {
+        let path = cluster.data(node).join(COUNT);
+        let mut note: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        note["boot"] = "an earlier one".into();
+        std::fs::write(path, note.to_string()).unwrap();
+    }
+}
+
 #[test]
-fn after_a_long_outage_nothing_is_saved_until_f_plus_one_operators_confirm_their_clocks() {
+fn a_bare_quorum_saves_again_with_no_operator_after_its_machines_were_off_for_hours() {
+    let mut cluster = as_in_production();
+    run_two_hours_ago(&cluster);
+    boot(&cluster);
+    (0..3).for_each(|node| cluster.start(node));
+    (0..3).for_each(|node| cluster.until_voting(node));
+    saves_with_the_true_time(&cluster, 2, "after the outage");
+}
+
+#[test]
+fn clocks_that_have_leapt_between_two_starts_of_one_boot_wait_for_f_plus_one_confirmations() {
     let mut cluster = as_in_production();
     run_two_hours_ago(&cluster);
     (0..3).for_each(|node| cluster.start(node));
@@ -133,10 +154,14 @@ fn after_a_long_outage_nothing_is_saved_until_f_plus_one_operators_confirm_their
     assert!(!cluster.run(&["status"], b"").status.success());
     refuses_for_its_clock(&cluster, 0);
 
-    let confirm = |node| cluster.ok(&["clock", "confirm", "--config", &cluster.config(node)]);
-    assert!(confirm(0).contains("believes its clock") && !doubts(&cluster, 0));
+    let confirm = |it: &Cluster, node| it.ok(&["clock", "confirm", "--config", &it.config(node)]);
+    assert!(confirm(&cluster, 0).contains("believes its clock") && !doubts(&cluster, 0));
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.until_voting(0);
+    assert!(!doubts(&cluster, 0), "a confirmation outlasts a restart");
     refuses_for_its_clock(&cluster, 2);
-    confirm(1);
+    confirm(&cluster, 1);
     until("two peers second its clock", || !doubts(&cluster, 2));
     saves_with_the_true_time(&cluster, 2, "after the outage");
     assert!(cluster.has_metric(0, "tidelog_clock_in_doubt 0"));

@@ -94,9 +94,9 @@ pub struct Listen {
 #[serde(deny_unknown_fields, default)]
 pub struct Clock {
     /// Whether a validator of a rehearsal doubts a clock that has leapt, as any other does.
-    // Gains a rehearsal of `tidelog clock confirm` on one machine. Off because a laptop's cluster is
-    // often stopped overnight, and all its validators have the same clock. Turn it on to practise a
-    // long outage, or for a log on loopback that somebody relies on. See journal/decisions/time/the-clock-rules.md.
+    // Gains a rehearsal of `tidelog clock confirm` on one machine. Off because all its validators
+    // have the same clock, so that none could vouch for another's. Turn it on to practise a
+    // leap, or for a log on loopback that somebody relies on. See journal/decisions/time/the-clock-rules.md.
     pub doubt_on_loopback: bool,
 }
 

@@ -88,6 +88,7 @@ pub(crate) fn begin(
                 () = end.closed() => {}
             }
         });
+        driver.board.clock_keeper.iter().for_each(|it| it.keep(&driver.orderer.summary()));
         if let Err(error) = driver.committer.finish() {
             let _ = end.send((error, driver.peers));
         }
@@ -137,8 +138,9 @@ struct Driver {
 
 impl Driver {
     async fn run(&mut self) -> Result<Infallible, Failed> {
-        if let Some(last) = self.board.summary() {
-            self.handle(Input::ClockMemory(last.clock_memory));
+        let stored = || self.board.clock_keeper.as_ref()?.stored();
+        if let Some(memory) = self.board.summary().and_then(|it| it.clock_memory).or_else(stored) {
+            self.handle(Input::ClockMemory(memory));
         }
         self.hear_witness();
         loop {

@@ -58,6 +58,8 @@ struct Sealed {
     searched: BlockNumber,
     /// The first head in which its lane's ordered tip had reached or passed it without ordering it.
     passed: Option<BlockNumber>,
+    /// The last answer of [`Self::root_in`], with the number of chunks.
+    coded_root: Option<(usize, Digest)>,
 }
 
 enum Origin {
@@ -99,6 +101,14 @@ impl Sealed {
     /// Whether it has transactions that were submitted to this validator.
     fn is_accepted(&self) -> bool {
         self.is_own() && self.signed.header.length > 0
+    }
+
+    /// The root that an own batch gets if it is sealed with this `code`.
+    fn root_in(&mut self, code: Thresholds) -> Option<Digest> {
+        let Origin::Own { batch, .. } = &self.origin else { return None };
+        self.coded_root.take_if(|(n, _)| *n != code.n);
+        let root = || (code.n, Encoding::of(code, batch.bytes()).commitment().root);
+        Some(self.coded_root.get_or_insert_with(root).1)
     }
 
     /// Whether it is a signed batch that a handover has voided, and that the new epoch would vote for.
@@ -157,7 +167,8 @@ impl Owner {
                 Record::OwnBatch(signed, searched) => {
                     let header = signed.header;
                     if let Some(origin) = Origin::reload(&header, storage)? {
-                        let sealed = Sealed { signed, origin, searched, passed: None };
+                        let sealed =
+                            Sealed { signed, origin, searched, passed: None, coded_root: None };
                         unordered.insert(header.id(), sealed);
                     } else {
                         tracing::warn!(height = %header.height, "an accepted batch is damaged");
@@ -297,8 +308,9 @@ impl Owner {
             match header.payer().and_then(|it| parked_copy(&it)) {
                 Some(copy) => self.settle_as_parked(cx, header.tip(), &copy),
                 None => slots.extend(
-                    (self.settle_batch(cx, slot, header) || self.settle_copy(cx, slot, header))
-                        .then_some(slot),
+                    (self.settle_batch(cx, slot, header)
+                        || self.settle_copy(cx, block, slot, header))
+                    .then_some(slot),
                 ),
             }
         }
@@ -345,11 +357,45 @@ impl Owner {
 
     /// Settles an accepted batch that it has sealed again as `header`, in a history that its disk has
     /// lost. Says whether there was one.
-    fn settle_copy(&mut self, cx: &mut Context, slot: Slot, header: &Header) -> bool {
-        let is_plain = header.length > 0 && header.is_plain() && Lease::of(&header.nonce).is_none();
-        let is_copied = |it: &Header| it.root == header.root && it.generation < header.generation;
-        let original = is_plain.then(|| self.accepted().map(|it| it.0).find(is_copied)).flatten();
-        original.is_some_and(|original| self.settle_batch(cx, slot, &original))
+    fn settle_copy(
+        &mut self,
+        cx: &mut Context,
+        block: &FullBlock,
+        slot: Slot,
+        header: &Header,
+    ) -> bool {
+        if !header.is_plain() || Lease::of(&header.nonce).is_some() {
+            return false;
+        }
+        let code = block.code();
+        let found = self.unordered.iter_mut().find_map(|(id, it)| {
+            let may_be_copied = id.generation < header.generation
+                && it.is_accepted()
+                && it.signed.header.length == header.length;
+            (may_be_copied && it.root_in(code) == Some(header.root)).then_some(*id)
+        });
+        let Some(Sealed { signed, origin: Origin::Own { batch, barrier }, .. }) =
+            found.and_then(|id| self.unordered.remove(&id))
+        else {
+            return false;
+        };
+        cx.delete(Key::OwnBatch(signed.header.id()));
+        if signed.header.root != header.root {
+            cx.write(Write::OwnBatch(*header, batch.bytes().clone()));
+            self.note_recoding(cx, signed.header.root, header.root, &batch);
+            let pages = Pages::coded(&batch, &Encoding::of(code, batch.bytes()));
+            cx.emit(Event::Sealed(*header, batch, pages.into()));
+        }
+        self.settle_own(cx, slot, header, barrier);
+        true
+    }
+
+    /// An accepted `batch` has this `root` from now on, since the number of seats has changed.
+    fn note_recoding(&self, cx: &mut Context, former: Digest, root: Digest, batch: &Batch) {
+        if self.accepted().all(|(header, _)| header.root != former) {
+            cx.write(Write::ForgetOwnBatch(former));
+        }
+        cx.emit(Event::Recoded { former, root, batch: batch.clone() });
     }
 
     /// Calls no accepted batch void while the lane `may_have_forgotten` batches, any of which may be
@@ -609,10 +655,7 @@ impl Owner {
             cx.write(Write::OwnBatch(header, batch.bytes().clone()));
         }
         if let Some(former) = void.map(|it| it.root).filter(|it| *it != header.root) {
-            if self.accepted().all(|(header, _)| header.root != former) {
-                cx.write(Write::ForgetOwnBatch(former));
-            }
-            cx.emit(Event::Recoded { former, root: header.root, batch: batch.clone() });
+            self.note_recoding(cx, former, header.root, &batch);
         }
         if header.length > 0 || barrier.is_some() {
             cx.emit(Event::Sealed(header, batch.clone(), Pages::coded(&batch, &encoding).into()));
@@ -774,7 +817,10 @@ impl Owner {
             cx.coverage.raise_basis();
         }
         self.disperser.launch(cx, signed, bytes, Some(encoding));
-        self.unordered.insert(header.id(), Sealed { signed, origin, searched, passed: None });
+        self.unordered.insert(
+            header.id(),
+            Sealed { signed, origin, searched, passed: None, coded_root: None },
+        );
         self.tip = Some(header.tip());
         self.launched = header.id();
     }

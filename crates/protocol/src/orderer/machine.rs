@@ -365,7 +365,7 @@ impl Orderer {
         let (head, restoration) = (self.head(), self.recovery.restoration());
         self.owner.await_copies(matches!(restoration, Restoration::Unfenced(_)), head);
         let is_in_doubt = self.cx.clock.believed().is_none();
-        if is_in_doubt {
+        if self.cx.clock.is_contradicted() {
             self.owner.refuse_transactions(&mut self.cx, Refusal::ClockInDoubt);
         }
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);
@@ -475,7 +475,7 @@ impl Ordering for Orderer {
                 self.resend_to(peer)
             }
             Input::Message { .. } | Input::Connected(_) | Input::Clock(_) => {}
-            Input::ClockMemory(memory) => cx.clock.memory = memory,
+            Input::ClockMemory(memory) => cx.clock.memory = Some(memory),
             Input::Witness(testimony) => {
                 self.recovery.on_witness(cx, self.ledger.head().block.number, testimony)
             }

@@ -28,7 +28,7 @@ pub enum LinkMessage {
 /// What a validator says of its clock in answer to a ping (rules T4 and T5).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockReport {
-    /// What its wall clock shows, unless it doubts that.
+    /// What its wall clock shows, if something has vouched for that since its machine booted.
     pub time: Option<Timestamp>,
     /// The highest beat that it would vote for.
     pub beat: Beat,

@@ -118,6 +118,7 @@ fn a_lane_has_one_tick_however_long_a_stall_lasts() {
 #[test]
 fn a_validator_in_doubt_ticks_without_a_timestamp() {
     let mut solo = at_beat(4);
+    solo.confirm_clock();
     solo.set_clock(noon().plus(3600 * SECOND));
     solo.wait(11 * SECOND);
     assert_eq!(ticks_for(&mut solo, &OTHERS, 5).map(|it| it.timestamp()), Some(None));

@@ -29,7 +29,7 @@ fn stepped_to(wall: Timestamp) -> Solo {
     solo
 }
 
-/// A follower that has been started again, with a clock that showed `wall`.
+/// A follower whose machine has booted with a clock that showed `wall`.
 fn started_at(wall: Timestamp) -> Solo {
     let mut solo = stepped_to(wall);
     solo.restart();
@@ -112,10 +112,42 @@ fn a_failed_write_neither_ends_a_doubt_nor_begins_one() {
 }
 
 #[test]
-fn a_start_believes_a_clock_that_is_at_most_30_minutes_ahead_of_the_log() {
-    assert!(!doubts(&started_at(noon().plus(30 * MINUTE))));
-    let doubt = started_at(noon().plus(30 * MINUTE + SECOND)).summary().clock_doubt;
-    assert_eq!(doubt.map(|it| it.count), Some(None));
+fn after_a_boot_it_believes_a_clock_that_is_over_a_minute_from_the_log_once_a_quorum_has_answered()
+{
+    assert!(!doubts(&started_at(noon().plus(MINUTE - SECOND))));
+    let mut solo = started_at(noon().plus(MINUTE + SECOND));
+    solo.report_clocks(&[1], ClockReport::default());
+    assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
+    solo.report_clocks(&[2], ClockReport::default());
+    assert!(!doubts(&solo) && solo.clock_report().time.is_none());
+}
+
+#[test]
+fn after_a_boot_it_doubts_a_clock_that_f_plus_one_peers_contradict_until_they_take_that_back() {
+    let mut solo = started_at(noon().plus(HOUR));
+    name(&mut solo, &[1, 2], noon());
+    solo.wait(HOUR);
+    solo.wait(Duration::ZERO);
+    assert!(doubts(&solo));
+    // On a very slow link, no answer is to a recent ping.
+    let clock = ClockReport { time: Some(solo.wall()), ..Default::default() };
+    solo.report_clocks(&[1], clock);
+    assert!(!doubts(&solo));
+}
+
+#[test]
+fn f_liars_and_one_late_clock_do_not_make_it_refuse_plain_transactions() {
+    let mut solo = stepped_to(noon());
+    name(&mut solo, &[3], noon());
+    name(&mut solo, &[1, 2], noon().minus(10 * SECOND));
+    assert_eq!(solo.submit(1, &[b"plain"]).refusal(), None);
+}
+
+#[test]
+fn it_names_no_time_that_would_take_a_peer_further_than_it_may_go_itself() {
+    let named = |wall| stepped_to(wall).clock_report().time.unwrap();
+    assert_eq!(named(noon().plus(MINUTE)), noon().plus(55 * SECOND));
+    assert_eq!(named(noon().minus(MINUTE)), noon().minus(55 * SECOND));
 }
 
 #[test]
@@ -146,7 +178,7 @@ fn a_founder_without_a_block_believes_any_clock_but_names_it_only_once_something
     let vouchers: [fn(&mut Solo); 3] = [
         |solo| solo.confirm_clock(),
         |solo| name(solo, &[1, 2], noon().plus(HOUR)),
-        |solo| _ = solo.decide(1, &cut_of(noon().plus(HOUR - 29 * MINUTE)), &[]),
+        |solo| _ = solo.decide(1, &cut_of(noon().plus(HOUR - 59 * SECOND)), &[]),
     ];
     for vouch in vouchers {
         let mut solo = blind_at(noon().plus(HOUR));
@@ -157,18 +189,16 @@ fn a_founder_without_a_block_believes_any_clock_but_names_it_only_once_something
 }
 
 #[test]
-fn a_founder_doubts_its_clock_once_a_checked_block_shows_that_it_had_started_far_ahead() {
+fn a_founder_doubts_its_clock_once_a_block_shows_that_it_had_started_far_ahead() {
     let mut solo = blind_at(noon().plus(HOUR));
     solo.decide(1, &cut_of(noon()), &[]);
     assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
 }
 
 #[test]
-fn a_founder_without_a_block_follows_a_leap_after_30_s_but_still_judges_it_later() {
+fn a_founder_without_a_block_follows_a_leap_but_still_judges_it_later() {
     let mut solo = blind_at(noon());
     solo.set_clock(noon().plus(HOUR));
-    assert!(doubts(&solo));
-    solo.suspend(31 * SECOND);
     assert!(!doubts(&solo) && solo.clock_report().time.is_none());
     solo.decide(1, &cut_of(noon()), &[]);
     assert!(doubts(&solo));
@@ -177,12 +207,15 @@ fn a_founder_without_a_block_follows_a_leap_after_30_s_but_still_judges_it_later
 #[test]
 fn neither_a_late_first_block_nor_a_liars_old_timestamp_makes_a_founder_doubt() {
     let mut solo = blind_at(noon());
+    solo.report_clocks(&[1, 2], ClockReport::default());
     solo.wait(HOUR);
     let old = plain_at(Timestamp::at(MINUTE)).signed.header;
     let headers = [opening(old.lane.0, 1), old];
     solo.decide(1, &Cut { timestamp: Timestamp::NONE, ..cut_at(&[old]) }, &headers);
     assert_eq!((solo.summary().time, doubts(&solo)), (Some(Timestamp::at(MINUTE)), false));
     solo.decide(2, &cut_of(noon()), &[]);
+    assert!(!doubts(&solo));
+    solo.decide(3, &cut_of(solo.wall()), &[]);
     assert!(solo.clock_report().time.is_some());
 }
 
@@ -194,10 +227,10 @@ fn a_machine_that_has_booted_in_1970_believes_its_clock_once_that_is_set_right()
 }
 
 #[test]
-fn a_suspension_of_over_30_minutes_ends_the_count() {
-    for (time, expected) in [(29 * MINUTE, false), (31 * MINUTE, true)] {
-        let mut solo = at_noon(1);
-        solo.suspend(time);
+fn a_suspension_neither_begins_a_doubt_nor_ends_one() {
+    for (wall, expected) in [(noon(), false), (noon().plus(10 * MINUTE), true)] {
+        let mut solo = stepped_to(wall);
+        solo.suspend(1000 * HOUR);
         assert_eq!(doubts(&solo), expected);
     }
 }
@@ -353,11 +386,10 @@ fn a_slow_answer_does_not_make_a_clock_look_fast() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_validator_whose_peers_all_name_a_time_20_minutes_earlier_accepts_no_plain_transaction() {
     let mut solo = started_at(noon().plus(20 * MINUTE));
     name(&mut solo, &OTHERS, noon());
     assert!(solo.summary().clock_ahead_ms > 1_190_000);
     let refusal = solo.submit(1, &[b"plain"]).refusal();
-    assert!(refusal.is_some(), "known issue: it waits 20 minutes for its votes");
+    assert!(refusal.is_some(), "it would wait 20 minutes for its votes");
 }

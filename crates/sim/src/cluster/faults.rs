@@ -114,6 +114,7 @@ impl Cluster {
     /// Kills a validator, and keeps, drops or tears each thing that it had not synced.
     pub fn cut_power(&mut self, id: u16) -> &mut Self {
         self.kill(id).disk(id).power_cut();
+        self.host_mut(id).clock_memory = None;
         self
     }
 
@@ -154,7 +155,8 @@ impl Cluster {
         }
         self.host_mut(id).restoring = true;
         self.world.truth.signed.on_wipe(self.host(id).id);
-        self.harm(id).kill(id)
+        self.harm(id).kill(id).host_mut(id).clock_memory = None;
+        self
     }
 
     /// Copies about this `share` of the objects in the archive of the `old` disk to the new one.

@@ -77,6 +77,7 @@ impl World {
     /// Ends the host's process. What it wrote stays in the disk's cache, and what it sent travels
     /// on.
     pub fn stop(&mut self, host: HostId) {
+        self.hosts[host].keep_clock_memory();
         self.hosts[host].process = None;
         self.network.loads.entry(host).and_modify(|it| *it = Load::new(it.machine));
         self.hosts[host].switched_on = false;
@@ -108,6 +109,7 @@ impl World {
             holding,
             witness,
             keychain,
+            clock_memory,
             process: Some(process),
             ..
         } = &mut self.hosts[host]
@@ -134,6 +136,7 @@ impl World {
             !has_given_up || *harmed || misbehaviour.is_some(),
             "validator {id} gives up a disk that was never harmed"
         );
+        clock_memory.iter().for_each(|it| orderer.handle(now, Input::ClockMemory(*it)));
         process.testimony.iter().for_each(|it| orderer.handle(now, Input::Witness(it.clone())));
         if misbehaviour.is_none() {
             self.audit.clocks.on_start(host, orderer.summary().beat);

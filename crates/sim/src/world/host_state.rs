@@ -11,7 +11,7 @@ use tidelog_node::{Appointment, Gate, Surroundings, ordering};
 use tidelog_protocol::retrieval::Task;
 use tidelog_protocol::wire::WitnessStamp;
 use tidelog_protocol::{
-    Input, Ordering, Releases, Retrieving, Step, Summary, Testimony, VotingState,
+    ClockMemory, Input, Ordering, Releases, Retrieving, Step, Summary, Testimony, VotingState,
 };
 use tidelog_store::{Error, FolderArchive, MemoryDisk, Store};
 
@@ -49,6 +49,8 @@ pub(crate) struct Host {
     /// Its key files and the epoch of its last orderer, if the cluster hands over.
     pub keychain: Option<Arc<HeldKeys>>,
     pub epoch: Option<Epoch>,
+    /// What it has believed of its clock since its machine last had a power cut.
+    pub clock_memory: Option<ClockMemory>,
     pub(super) signer: Arc<Watched>,
     /// The number of its incarnation, which rises at every stop.
     pub(super) incarnation: u32,
@@ -110,6 +112,7 @@ impl Host {
             orderers: 0,
             keychain: None,
             epoch: None,
+            clock_memory: None,
             signer,
             incarnation: 0,
             process: None,
@@ -118,6 +121,12 @@ impl Host {
 
     pub fn is_running(&self) -> bool {
         self.process.is_some()
+    }
+
+    /// To be called before its orderer ends. A liar's own clock shows anything, so it keeps none.
+    pub(super) fn keep_clock_memory(&mut self) {
+        let summary = self.summary().filter(|_| self.misbehaviour.is_none());
+        self.clock_memory = summary.and_then(|it| it.clock_memory).or(self.clock_memory);
     }
 
     pub(super) fn has_orderer(&self) -> bool {

@@ -88,7 +88,7 @@ impl World {
 
     fn hand_on(&mut self, host: HostId, member: HostId) -> Option<HandingOn> {
         let leaver = &self.hosts[host];
-        let root = leaver.summary()?.left_over.first()?.0.root;
+        let root = leaver.summary()?.to_hand_on().first()?.0.root;
         let batch = Batch::parse(leaver.stores()?.store().own_batch(&root).ok()??)?;
         let last = self.hosts[member].summary()?.block.plus(2 * Lease::LEAST_BLOCKS);
         let nonce = Lease { leaver: NodeId(leaver.id.0), last }.nonce();

@@ -288,6 +288,7 @@ impl World {
     }
 
     fn halt(&mut self, host: HostId, error: &Error) {
+        self.hosts[host].keep_clock_memory();
         if let Some(process) = &mut self.hosts[host].process {
             (process.orderer, process.pipeline) = Default::default();
         }

@@ -347,12 +347,13 @@ fn a_leaver_that_restarts_after_its_old_disk_was_exposed_hands_on_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_leaver_on_an_old_disk_hands_on_nothing_before_its_witness_has_answered() {
     let unheard = |it: &mut Cluster| {
         it.set_witness_reachable(3, false).start(3).run_for(60 * SECOND);
+        it.set_witness_reachable(3, true).run_for(60 * SECOND);
+        assert_eq!((it.summary(3).disk_was_old, it.summary(3).left_over), (1, vec![]));
     };
-    assert_eq!(copies_once_it_returns(4, leaves, unheard), 1, "known issue: it does not wait");
+    assert_eq!(copies_once_it_returns(4, leaves, unheard), 1);
 }
 
 #[test]
@@ -363,7 +364,12 @@ fn an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_anew() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn an_old_disk_does_not_log_again_what_its_lost_history_has_sealed_for_more_seats() {
-    assert_eq!(copies_after_an_old_disk(5, |_| {}), 1, "known issue: the copy has another root");
+    let falls_far_behind = |it: &mut Cluster| _ = it.run_for_blocks(0, 300);
+    let shrinks_again = |it: &mut Cluster| {
+        let mut terms = it.draft();
+        it.resize(4, &mut terms).hand_over(0, &terms).run_for(10 * SECOND);
+    };
+    let histories: [fn(&mut Cluster); 4] = [|_| {}, falls_far_behind, shrinks_again, leaves];
+    assert_eq!(histories.map(|then| copies_after_an_old_disk(5, then)), [1; 4]);
 }

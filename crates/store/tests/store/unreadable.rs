@@ -236,3 +236,17 @@ fn thinning_waits_for_no_further_read_of_a_pack_that_has_failed() {
     let reads = machine.archive.refusals() - before;
     assert_eq!(reads, 0, "the download had no room until those reads had ended");
 }
+
+/// Nothing differs from a sound disk until those very bytes are read.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_validator_gives_no_cue_while_a_chunk_is_damaged_that_nobody_has_read() {
+    let history = History::of(2 * BLOCKS + 1, 300);
+    let (machine, _) = aged(Role::OnlyVotes, &history);
+    let validator = rested(&machine, &history, Role::OnlyVotes);
+    machine.corrupt("", &history.slots[30].chunk.data);
+    let gave_the_cue = validator.gives_the_cue();
+    assert_eq!(validator.first_unserved(), Some(30));
+    assert!(!validator.gives_the_cue(), "the read has shown the damage");
+    assert!(!gave_the_cue, "known issue: only a read can show the damage");
+}

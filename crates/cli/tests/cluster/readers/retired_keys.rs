@@ -39,6 +39,16 @@ fn acks(keys: &[Keyring; 2], statement: &tidelog_core::Statement) -> Vec<Ack> {
     keys.iter().map(|it| Ack { signer: it.id(), signature: it.sign(statement), epoch: 0 }).collect()
 }
 
+/// Writes `forged.json`, which is the receipt in `file` with another time.
+fn forge(cluster: &Cluster, file: &str, stolen: &[Keyring; 2]) {
+    let mut backdated: Receipt =
+        serde_json::from_slice(&fs::read(cluster.path(file)).unwrap()).unwrap();
+    let Proof::Pages { order, .. } = &mut backdated.proof else { panic!("another kind") };
+    order.block.timing.as_mut().unwrap().time = "2020-01-01".parse().unwrap();
+    order.acks = acks(stolen, &order.block.statement());
+    fs::write(cluster.path("forged.json"), serde_json::to_vec(&backdated).unwrap()).unwrap();
+}
+
 #[test]
 fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
     let cluster = Cluster::running(4);
@@ -63,16 +73,26 @@ fn a_receipt_of_retired_keys_counts_only_once_the_present_members_confirm_it() {
         2
     );
 
-    let mut backdated: Receipt =
-        serde_json::from_slice(&fs::read(cluster.path("pages.json")).unwrap()).unwrap();
-    let Proof::Pages { order, .. } = &mut backdated.proof else { panic!("another kind") };
-    order.block.timing.as_mut().unwrap().time = "2020-01-01".parse().unwrap();
-    order.acks = acks(&stolen, &order.block.statement());
-    fs::write(cluster.path("forged.json"), serde_json::to_vec(&backdated).unwrap()).unwrap();
+    forge(&cluster, "pages.json", &stolen);
     cluster.ok(&["verify", "forged.json", "--accept-retired-keys"]);
     for flag in ["--json", "--renew"] {
         assert!(cluster.refusal(&["verify", "forged.json", flag]).contains("is forged"));
     }
+}
+
+/// Offline, it sees just what it would if no key were retired and the receipt were true.
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_verifier_that_has_missed_the_handovers_passes_no_receipt_that_retired_keys_have_forged() {
+    let cluster = Cluster::running(4);
+    cluster.ok(&["submit", "pay bob", "--receipt", "true.json"]);
+    fs::copy(cluster.path(".tidelog/cluster.toml"), cluster.path("founding.toml")).unwrap();
+    forge(&cluster, "true.json", &retire_two_keys(&cluster, || {}));
+    let verify = ["verify", "forged.json", "--cluster", "founding.toml"];
+    assert!(cluster.refusal(&[&verify[..], &["--renew"]].concat()).contains("is forged"));
+    fs::remove_dir_all(cluster.path("state")).unwrap();
+    let is_passed = cluster.run(&verify, b"").status.success();
+    assert!(!is_passed, "known issue: nothing tells it that those keys are retired");
 }
 
 /// A compact receipt has no payer's signature, so only the acks can vouch for its payer.

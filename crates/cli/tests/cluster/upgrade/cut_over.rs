@@ -29,16 +29,20 @@ fn entries(cluster: &Cluster, mirror: usize) -> Vec<String> {
     data
 }
 
-/// Unpacking has made copies of the folders, so their operators say that they are the newest.
+/// Unpacking has made copies of the folders, so their operators say that they are the newest. One
+/// that has missed the cut-over is refused that until a peer has given it the proof.
 fn start_moved(cluster: &mut Cluster, intact: &[usize]) {
-    let proofs = |node: usize| cluster.data(node).join("handovers");
+    let is_cut_over = cluster_file(cluster).charter().terms().protocol == Protocol::CURRENT;
     for &node in intact {
-        // The command needs the proof of the cut-over. One that has missed that must start without.
-        let is_lent = !proofs(node).exists() && fs::copy(proofs(0), proofs(node)).is_ok();
-        cluster.say_moved(node);
-        if is_lent {
-            fs::remove_file(proofs(node)).unwrap();
+        let proofs = cluster.data(node).join("handovers");
+        if !is_cut_over && !proofs.exists() {
+            let refusal = cluster.refusal(&["node", "--config", &cluster.config(node), "--moved"]);
+            assert!(refusal.contains("nothing here shows"), "{refusal}");
+            [0, node].into_iter().for_each(|it| cluster.start(it));
+            until("it has entered the new epoch", || cluster.status(node)["epoch"] == 1);
+            [0, node].into_iter().for_each(|it| cluster.kill(it));
         }
+        cluster.say_moved(node);
     }
     cluster.start_all();
 }
@@ -46,6 +50,11 @@ fn start_moved(cluster: &mut Cluster, intact: &[usize]) {
 /// Starts everything, and requires all that the release has left and those `later` entries, each once.
 async fn assert_nothing_is_lost(cluster: &mut Cluster, later: &[&str]) {
     start_moved(cluster, &[0, 1, 2, 3]);
+    assert_nothing_was_lost(cluster, later).await
+}
+
+/// The same in a cluster that runs.
+async fn assert_nothing_was_lost(cluster: &mut Cluster, later: &[&str]) {
     let (_first, first) = start_in(cluster, OUTBOX, 0, &[]);
     let flags = [&OTHER_FIRM[..], &["--keep-hours", "72"]].concat();
     let (_missed, missed) = start_in(cluster, ".tidelog/missed-gateway", 1, &flags);
@@ -73,6 +82,19 @@ async fn assert_nothing_is_lost(cluster: &mut Cluster, later: &[&str]) {
 #[tokio::test]
 async fn folders_go_on_from_the_handover_that_c7995528_has_ordered_even_if_they_missed_it() {
     assert_nothing_is_lost(&mut as_stored(AFTER), &["pay late"]).await;
+}
+
+/// Its folder stands for one that was never copied, and so needs no `--moved`. Only the proof that
+/// is lent for that command lets a test make such a folder from a stored one.
+#[tokio::test]
+async fn a_validator_that_has_missed_the_cut_over_fetches_its_proof_and_votes_in_one_run() {
+    let mut cluster = as_stored(AFTER);
+    let lent = cluster.data(3).join("handovers");
+    fs::copy(cluster.data(0).join("handovers"), &lent).unwrap();
+    (0..4).for_each(|node| cluster.say_moved(node));
+    fs::remove_file(lent).unwrap();
+    cluster.start_all();
+    assert_nothing_was_lost(&mut cluster, &["pay late"]).await;
 }
 
 #[test]

@@ -75,11 +75,11 @@ impl Solo {
         self.wait(MOMENT)
     }
 
-    /// Replaces its orderer within one process, as after a failed write.
+    /// Replaces its orderer within one boot, as after a failed write.
     pub fn resume(&mut self) {
         let memory = self.summary().clock_memory;
         self.orderer = start(&self.setup, self.now, &self.disk).unwrap();
-        self.input(Input::ClockMemory(memory));
+        memory.into_iter().for_each(|it| self.input(Input::ClockMemory(it)));
         self.wait(MOMENT);
     }
 

@@ -5,6 +5,7 @@
 
 mod beats;
 mod deadlines;
+mod every_outage;
 mod gateways;
 mod liars;
 mod outages;

@@ -1,4 +1,4 @@
-//! After a long outage, f + 1 validators must believe their clocks before entries go on (rule T4).
+//! After an outage, entries go on once a quorum's clocks are right (rule T4).
 
 use tidelog_sim::{Cluster, Shape};
 
@@ -7,38 +7,6 @@ use super::{
     doubters, each, paying, seeded, set_clocks, timed,
 };
 use crate::SECOND;
-
-#[test]
-fn after_an_outage_of_under_half_an_hour_no_operator_is_needed() {
-    let (mut cluster, gateway) = paying(Shape::of(4));
-    let sent = each(&mut cluster, ALL, Cluster::kill).skip_time(29 * MINUTE).true_time();
-    assert_paid(each(&mut cluster, ALL, Cluster::start), (gateway, 1), sent, 10 * SECOND);
-}
-
-#[test]
-fn after_a_week_off_payments_pause_until_f_plus_one_operators_confirm() {
-    let (mut cluster, gateway) = paying(Shape::of(4));
-    let sent = each(&mut cluster, ALL, Cluster::kill).skip_time(7 * DAY).true_time();
-    assert_payments_pause(each(&mut cluster, ALL, Cluster::start), gateway, 1).confirm_clock(3);
-    assert_eq!(doubters(assert_payments_pause(&mut cluster, gateway, 1), ALL), [0, 1, 2]);
-    assert_paid(cluster.confirm_clock(2), (gateway, 1), sent, MINUTE);
-    assert!(doubters(&cluster, ALL).is_empty());
-}
-
-#[test]
-fn one_validator_that_stayed_up_cannot_vouch_for_the_clocks_of_the_others() {
-    let (mut cluster, gateway) = paying(Shape::of(4));
-    let sent = each(&mut cluster, &[1, 2, 3], Cluster::kill).run_for(HOUR).true_time();
-    assert_payments_pause(cluster.start(1).start(2), gateway, 1);
-    assert_paid(cluster.confirm_clock(1), (gateway, 1), sent, MINUTE);
-}
-
-#[test]
-fn f_plus_one_validators_that_stayed_up_vouch_for_the_clocks_of_the_others() {
-    let (mut cluster, gateway) = paying(Shape::of(4));
-    let sent = cluster.kill(2).kill(3).run_for(HOUR).true_time();
-    assert_paid(cluster.start(2), (gateway, 1), sent, 10 * SECOND);
-}
 
 #[test]
 fn a_single_validator_that_comes_back_with_an_old_or_an_empty_disk_needs_no_operator() {
@@ -53,21 +21,44 @@ fn a_single_validator_that_comes_back_with_an_old_or_an_empty_disk_needs_no_oper
 }
 
 #[test]
-fn machines_that_were_all_suspended_or_frozen_pause_payments_until_confirmed() {
-    for pause in [Cluster::skip_time, Cluster::freeze_machines] {
+fn machines_that_were_all_suspended_need_no_operator() {
+    let (mut cluster, gateway) = paying(Shape::of(4));
+    let sent = cluster.skip_time(DAY).true_time();
+    assert_paid(&mut cluster, (gateway, 1), sent, 10 * SECOND);
+}
+
+/// Their validators see just what they would see if all clocks had leapt.
+#[test]
+fn machines_whose_uptimes_all_stood_still_pause_payments_until_confirmed_or_booted() {
+    for boots in [false, true] {
         let (mut cluster, gateway) = paying(Shape::of(4));
-        let sent = pause(&mut cluster, DAY).true_time();
-        assert_payments_pause(&mut cluster, gateway, 1).confirm_clock(0).confirm_clock(1);
+        let sent = cluster.freeze_machines(DAY).true_time();
+        match (assert_payments_pause(&mut cluster, gateway, 1), boots) {
+            (cluster, true) => each(cluster, &[0, 1, 2], Cluster::restart),
+            (cluster, false) => each(cluster, &[0, 1], Cluster::confirm_clock),
+        };
         assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
+        assert!(doubters(cluster.run_for(MINUTE), ALL).is_empty());
     }
 }
 
 #[test]
-fn clocks_that_are_ahead_after_a_long_stall_pause_payments_until_one_is_set_right() {
+fn machines_that_boot_with_the_time_of_their_halt_need_no_operator_if_they_are_set_right_in_turn() {
+    let (mut cluster, gateway) = paying(Shape::of(4));
+    set_clocks(each(&mut cluster, ALL, Cluster::cut_power).skip_time(DAY), ALL, -86_400);
+    for id in 0..3 {
+        cluster.start(id).run_for(5 * SECOND).set_clock(id, 0);
+    }
+    let sent = cluster.true_time();
+    assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
+}
+
+#[test]
+fn two_clocks_that_are_ahead_after_a_long_stall_neither_pause_nor_misdate_payments() {
     let (mut cluster, gateway) = paying(Shape::of(4));
     let sent = set_clocks(&mut cluster, &[2, 3], YEAR).skip_time(DAY).true_time();
-    assert_payments_pause(cluster.confirm_clock(0).confirm_clock(1), gateway, 1);
-    assert_paid(cluster.set_clock(2, 0), (gateway, 1), sent, 5 * SECOND);
+    assert_paid(&mut cluster, (gateway, 1), sent, 5 * SECOND);
+    assert_eq!(doubters(cluster.run_for(5 * MINUTE), ALL), [2, 3]);
 }
 
 #[test]
@@ -101,7 +92,7 @@ fn a_late_clock_in_a_bare_quorum_pauses_entries_until_it_is_set_right() {
         let mut shape = seeded(7, seed);
         shape.rules.leader_views = if seed & 1 == 0 { 0 } else { 3 };
         let mut cluster = timed(shape);
-        (0..7).fold(&mut cluster, Cluster::kill).skip_time(HOUR).set_clock(0, -YEAR);
+        (0..7).fold(&mut cluster, Cluster::cut_power).skip_time(HOUR).set_clock(0, -YEAR);
         each((0..5).fold(&mut cluster, Cluster::start), &[1, 2, 3], Cluster::confirm_clock);
         let (sent, request) = (cluster.run_for(5 * SECOND).true_time(), cluster.submit_any(1, 100));
         assert!(!cluster.run_for(2 * MINUTE).is_saved(request), "seed {seed}");

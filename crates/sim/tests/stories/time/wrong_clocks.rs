@@ -52,7 +52,6 @@ fn clocks_that_creep_ahead_together_move_time_by_a_minute_at_most() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn clocks_that_creep_ahead_from_different_bases_move_time_by_two_minutes_at_most() {
     let mut cluster = timed(Shape::of(4));
     set_clocks(cluster.excuse_lead(DAY), ALL, 50).run_for(5 * SECOND);
@@ -63,7 +62,7 @@ fn clocks_that_creep_ahead_from_different_bases_move_time_by_two_minutes_at_most
         set_clocks(&mut cluster, ALL, steps * 50).run_for(20 * SECOND);
     }
     let is_bounded = cluster.agreed_time() <= Some(cluster.true_time().plus(2 * MINUTE));
-    assert!(is_bounded, "known issue: the two pairs take turns at vouching for each other");
+    assert!(is_bounded, "the two pairs take turns at vouching for each other");
 }
 
 #[test]
@@ -173,6 +172,24 @@ fn a_validator_that_doubts_its_clock_refuses_plain_transactions_until_that_is_se
 }
 
 #[test]
+fn a_validator_whose_clock_is_fast_holds_up_nothing_in_its_lane() {
+    let wrongs: [fn(&mut Cluster, i64) -> &mut Cluster; 4] = [
+        |it, seconds| it.set_clock(0, seconds),
+        |it, seconds| it.set_clock(0, seconds).confirm_clock(0),
+        |it, seconds| it.kill(0).set_clock(0, seconds).start(0).run_for(SECOND),
+        |it, seconds| it.cut_power(0).set_clock(0, seconds).start(0).run_for(SECOND),
+    ];
+    for (wrong, seconds) in wrongs.into_iter().flat_map(|it| [10, 50, 1200].map(|by| (it, by))) {
+        let (mut cluster, gateway) = paying(Shape::of(4));
+        let request = wrong(cluster.run_for(MINUTE), seconds).submit_any(0, 100);
+        assert_eq!(cluster.run_for(SECOND).outcome(request).refused, Some(Refusal::ClockInDoubt));
+        let sent = cluster.true_time();
+        assert_paid(&mut cluster, (gateway, 1), sent, 5 * SECOND);
+        assert_saves(cluster.set_clock(0, 0).run_for(5 * SECOND), 0);
+    }
+}
+
+#[test]
 fn nothing_waits_while_half_of_the_clocks_have_leapt() {
     for (ahead, down) in [(&[0, 1][..], &[][..]), (&[0], &[3])] {
         let (mut cluster, gateway) = paying(Shape::of(4));
@@ -228,13 +245,14 @@ fn a_late_clock_that_never_stops_stepping_does_not_stop_payments() {
 }
 
 #[test]
-fn validators_that_start_with_clocks_far_ahead_pause_until_those_are_set_right() {
+fn validators_that_restart_with_clocks_far_ahead_go_on_by_their_counts() {
     for wrong in [&[0, 1, 2][..], ALL] {
         let (mut cluster, gateway) = paying(Shape::of(4));
         set_clocks(each(&mut cluster, wrong, Cluster::kill), wrong, YEAR);
         let sent = each(&mut cluster, wrong, Cluster::start).true_time();
-        assert_eq!(doubters(assert_payments_pause(&mut cluster, gateway, 1), ALL), wrong);
-        assert_paid(set_clocks(&mut cluster, wrong, 0), (gateway, 1), sent, MINUTE);
+        assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
+        assert_eq!(doubters(cluster.run_for(5 * MINUTE), ALL), wrong);
+        assert_saves(set_clocks(&mut cluster, wrong, 0), 0);
     }
 }
 
@@ -258,7 +276,7 @@ fn two_clocks_that_have_leapt_alike_end_no_doubt_of_a_third_while_a_peer_is_sile
 #[test]
 fn a_needed_validator_that_boots_in_1970_needs_no_operator_once_its_clock_is_set() {
     let mut cluster = timed(Shape::of(4));
-    cluster.kill(3).slow_disk(2, 1000 * MINUTE).run_for(4 * MINUTE);
+    cluster.cut_power(3).slow_disk(2, 1000 * MINUTE).run_for(4 * MINUTE);
     let (sent, request) = (cluster.true_time(), cluster.submit_any(1, 100));
     assert!(!cluster.set_clock(3, i64::MIN).start(3).run_for(MINUTE).is_saved(request));
     assert_saved(cluster.set_clock(3, 0), request, sent);
@@ -268,7 +286,7 @@ fn a_needed_validator_that_boots_in_1970_needs_no_operator_once_its_clock_is_set
 /// `uptime`. The other clocks are right, and confirmed.
 fn started_late(late: &[u16], seconds: i64, uptime: Duration) -> Cluster {
     let mut cluster = timed(Shape::of(4));
-    each(&mut cluster, ALL, Cluster::kill).skip_time(SECOND * seconds as u32);
+    each(&mut cluster, ALL, Cluster::cut_power).skip_time(SECOND * seconds as u32);
     each(set_clocks(&mut cluster, late, -seconds), ALL, Cluster::start);
     let right = Vec::from_iter(ALL.iter().copied().filter(|id| !late.contains(id)));
     each(&mut cluster, &right, Cluster::confirm_clock).run_for(uptime);
@@ -317,13 +335,15 @@ fn small_steps_after_all_clocks_are_set_right_end_no_doubt() {
 }
 
 #[test]
-fn clocks_that_are_all_set_right_after_a_start_pause_payments_until_confirmed() {
+fn clocks_that_are_all_set_right_after_a_start_need_confirming_once_a_block_has_their_time() {
     for uptime in [5 * SECOND, 11 * MINUTE] {
         let (mut cluster, gateway) = paying(Shape::of(4));
-        set_clocks(each(&mut cluster, ALL, Cluster::kill).skip_time(DAY), ALL, -86_400);
+        set_clocks(each(&mut cluster, ALL, Cluster::cut_power).skip_time(DAY), ALL, -86_400);
         each(&mut cluster, ALL, Cluster::start).run_for(uptime);
         let sent = set_clocks(&mut cluster, ALL, 0).run_for(10 * SECOND).true_time();
-        assert_payments_pause(&mut cluster, gateway, 1).confirm_clock(2).confirm_clock(3);
+        if uptime > MINUTE {
+            assert_payments_pause(&mut cluster, gateway, 1).confirm_clock(2).confirm_clock(3);
+        }
         assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
     }
 }
@@ -363,7 +383,8 @@ fn a_founder_without_a_block_and_one_confirmation_end_no_doubt() {
     assert_saves(cluster.kill(3), 0);
     set_clocks(each(&mut cluster, &[0, 1, 2], Cluster::kill), ALL, 25 * 3600);
     each(&mut cluster, ALL, Cluster::start).confirm_clock(0).submit_any(0, 100);
-    assert_eq!(doubters(cluster.run_for(MINUTE), ALL), [1, 2, 3]);
+    assert_eq!(doubters(cluster.run_for(MINUTE), ALL), [1, 2]);
+    assert_eq!(cluster.summary(3).clock_memory, None, "it would name its time");
     assert!(cluster.agreed_time() <= Some(cluster.true_time()));
 }
 

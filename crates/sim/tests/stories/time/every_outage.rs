@@ -1,0 +1,104 @@
+//! Every way in which four validators can come through an outage, with right clocks and with wrong
+//! ones, and many ways in which clocks can creep (rule T4).
+
+use std::time::Duration;
+
+use tidelog_sim::{Cluster, Shape};
+
+use super::{
+    ALL, DAY, MINUTE, YEAR, assert_paid, assert_saves, doubters, paying, set_clocks, timed,
+};
+use crate::SECOND;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fate {
+    RunsOn,
+    Restarts,
+    Boots,
+    Dies,
+}
+
+/// All choices of fates that leave a quorum, up to the order of the seats.
+fn every_outage() -> impl Iterator<Item = [Fate; 4]> {
+    let fates = [Fate::RunsOn, Fate::Restarts, Fate::Boots, Fate::Dies];
+    let all = (0..256).map(move |code: usize| [0, 2, 4, 6].map(|shift| fates[code >> shift & 3]));
+    all.filter(|it| it.is_sorted() && it[2] != Fate::Dies)
+}
+
+/// Plays an outage of this `length`, in which all clocks go ahead by `seconds`. Returns those that
+/// run after it.
+fn play(cluster: &mut Cluster, fates: [Fate; 4], length: Duration, seconds: i64) -> Vec<u16> {
+    let with = |wanted: &[Fate]| {
+        Vec::from_iter(ALL.iter().copied().filter(|id| wanted.contains(&fates[usize::from(*id)])))
+    };
+    cluster.run_for(SECOND);
+    with(&[Fate::Restarts, Fate::Dies]).into_iter().fold(&mut *cluster, Cluster::kill);
+    with(&[Fate::Boots]).into_iter().fold(&mut *cluster, Cluster::cut_power);
+    set_clocks(cluster.skip_time(length), ALL, seconds);
+    with(&[Fate::Restarts, Fate::Boots]).into_iter().fold(cluster, Cluster::start);
+    with(&[Fate::RunsOn, Fate::Restarts, Fate::Boots])
+}
+
+#[test]
+fn right_clocks_need_no_operator_after_any_outage() {
+    for fates in every_outage() {
+        for length in [SECOND, 31 * MINUTE, 400 * DAY] {
+            println!("{fates:?} for {length:?}");
+            let (mut cluster, gateway) = paying(Shape::of(4));
+            let running = play(&mut cluster, fates, length, 0);
+            let sent = cluster.true_time();
+            assert_paid(&mut cluster, (gateway, 1), sent, 10 * SECOND);
+            running.iter().for_each(|at| _ = assert_saves(&mut cluster, *at));
+        }
+    }
+}
+
+#[test]
+fn clocks_that_are_all_ahead_move_no_time_unless_a_quorum_of_machines_has_booted() {
+    let boots = |fates: &[Fate; 4]| fates.iter().filter(|it| **it == Fate::Boots).count();
+    for fates in every_outage().filter(|it| boots(it) < 3) {
+        for seconds in [70, 20 * 60, YEAR] {
+            println!("{fates:?}, {seconds} s ahead");
+            let mut cluster = timed(Shape::of(4));
+            let running = play(&mut cluster, fates, 15 * SECOND, seconds);
+            for at in running.iter().cycle().take(20) {
+                cluster.run_for(2 * SECOND).submit_any(*at, 100);
+            }
+            set_clocks(&mut cluster, ALL, 0).run_for(10 * SECOND);
+            running.iter().for_each(|at| _ = assert_saves(&mut cluster, *at));
+        }
+    }
+}
+
+/// The two histories of the proof that this cannot be had beside the first test of this file.
+#[test]
+#[should_panic(expected = "is of the future")]
+fn a_quorum_of_machines_that_boot_with_clocks_ahead_does_move_time_ahead() {
+    let mut cluster = timed(Shape::of(4));
+    play(&mut cluster, [Fate::Boots; 4], SECOND, YEAR);
+    cluster.run_for(MINUTE);
+}
+
+#[test]
+fn however_clocks_creep_their_validators_believe_them_only_a_minute_beyond_the_furthest_base() {
+    let bases = [[0, 0, 0, 0], [0, 0, 1, 1], [0, 0, 50, 50], [0, 10, 20, 30], [0, 30, 30, 30]];
+    for (bases, step) in bases.into_iter().flat_map(|it| [3, 25, 50].map(|step| (it, step))) {
+        for (sign, restarts) in [(1, false), (1, true), (-1, false), (-1, true)] {
+            println!("{bases:?} in steps of {step} s, times {sign}, with restarts: {restarts}");
+            let mut cluster = timed(Shape::of(4));
+            cluster.excuse_lead(SECOND * (bases[3] + 60) as u32);
+            for (id, base) in (0..).zip(bases) {
+                cluster.set_clock(id, sign * base).confirm_clock(id);
+            }
+            for (turn, error) in (0..).zip((bases[3]..bases[3] + 170).step_by(step)) {
+                set_clocks(&mut cluster, ALL, sign * error).run_for(2 * SECOND);
+                if restarts {
+                    cluster.kill(turn % 4).start(turn % 4);
+                }
+                cluster.run_for(SECOND).submit_any(turn % 4, 100);
+                let is_beyond = error > bases[3] + 60;
+                assert!(!is_beyond || doubters(&cluster, ALL) == ALL, "at {error} s");
+            }
+        }
+    }
+}
