@@ -378,7 +378,8 @@ impl Instance {
         let CurrentView { election, view_changes, .. } = &self.current;
         let is_withdrawn = election.leader.is_some_and(|leader| view_changes.has(leader));
         if election.coin.is_some() || view_changes.len() > cx.thresholds().f || is_withdrawn {
-            self.leave_view(cx, false);
+            // No complaint shows that a withdrawal has ended the view for all, so this must.
+            self.leave_view(cx, is_withdrawn && !self.state.stopped);
         }
         if let Some(new_view) = self.current.view_changes.certificate(cx) {
             self.enter(cx, self.view().next(), new_view);

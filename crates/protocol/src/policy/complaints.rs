@@ -85,6 +85,11 @@ impl Complaints {
         instance <= self.all[env.me.index()].made.0[view]
     }
 
+    /// The views that f + 1 complain of, so that all will.
+    pub fn joined(&self, env: &Env) -> Complaint {
+        self.reached_by(env.thresholds.f + 1, |it| it.made)
+    }
+
     /// The views that a quorum wants left.
     pub fn upheld(&self, env: &Env) -> Complaint {
         self.all[env.me.index()].upheld

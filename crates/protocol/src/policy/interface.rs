@@ -506,7 +506,10 @@ impl Policy {
         let timeout = self.view_timer.timeout(env, &self.links);
         let due = self.unordered.due(env, timeout);
         let passed_over = self.complaints.covers(env, 0, head.next());
-        let expired = self.view_timer.expired_views(env, timeout, due, passed_over);
+        let upheld = self.complaints.upheld(env).0[0];
+        let past_first = views.iter().filter(|it| it.view > View(0) || it.instance <= upheld);
+        self.view_timer.on_first_views_over(env, head, past_first.map(|it| it.instance));
+        let expired = self.view_timer.expired_views(env, timeout, (head, due), passed_over);
         if let Some(first) = views.first().filter(|it| expired == 1 && it.view == View(0)) {
             self.leader_election.on_late(env, first.leaders[0]);
         }
@@ -519,7 +522,11 @@ impl Policy {
         let reach = |view| if view == 0 { last } else { head.plus(env.window()) };
         (0..expired).for_each(|view| self.complaints.make(env, view, reach(view)));
         let mut left = self.complaints.upheld(env);
-        left.0[0] = left.0[0].max(self.outage.stale);
+        if self.outage.stale > head {
+            // A quorum that seems missing may only be slow, and then it needs this validator's vote.
+            self.complaints.make(env, 0, self.outage.stale);
+            left.0[0] = left.0[0].max(self.outage.stale.min(self.complaints.joined(env).0[0]));
+        }
         // Complaints can be delayed for ever, so in the end it refuses on its own (rule V3).
         match ViewTimer::refuses(env, timeout, due) {
             true => Complaint::of_all(last),

@@ -4,7 +4,7 @@
 //! open instance to its asynchronous views, which costs seconds once the quorum is back.
 //!
 //! But the proposals that were under way grow too old for a vote (rule T2). So their views are
-//! left, which counts against nobody.
+//! left once f + 1 complain of them, which counts against nobody.
 //!
 //! A hold ends when q validators have been heard since it began, however late. And no certificate
 //! sees two holds. So whoever delays messages can put off a complaint or a refusal (V3) only once.
@@ -24,7 +24,7 @@ pub(super) struct Outage {
     pub held_at: Duration,
     /// The highest instance with a proposal in its first view, and when that came.
     proposed: (BlockNumber, Duration),
-    /// The last instance whose first view it has left for that reason.
+    /// The last instance whose first view it wants left for that reason.
     pub stale: BlockNumber,
 }
 

@@ -5,6 +5,7 @@
 //! leader, a censor and one that is always a little late all run into the same limit. The debt is
 //! nobody's in particular, so liars gain nothing by handing the lead to each other.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidelog_core::{BlockNumber, View};
@@ -20,6 +21,8 @@ pub(super) struct ViewTimer {
     configured_interval: Option<Duration>,
     configured_timeout: Option<Duration>,
     debt: Duration,
+    /// Since when a quorum is known to be leaving the first view of each open instance.
+    first_over_at: BTreeMap<BlockNumber, Duration>,
     /// When the debt was brought up to date, and whether the order was overdue then.
     counted: (Duration, bool),
     /// The asynchronous view that the next block waits for, and since when.
@@ -41,6 +44,7 @@ impl ViewTimer {
             configured_interval: duration(tuning.block_interval_ms),
             configured_timeout: duration(tuning.view_timeout_ms),
             debt: Duration::ZERO,
+            first_over_at: BTreeMap::new(),
             counted: Default::default(),
             asynchronous: None,
             slowest: Default::default(),
@@ -85,14 +89,26 @@ impl ViewTimer {
         (self.debt, self.counted) = (Duration::ZERO, (env.now, false));
     }
 
+    /// Takes the `instances` whose first view is over for everybody. A withdrawal alone does not show
+    /// that, since a liar may send it to only one validator, whose complaint the other liars then join.
+    pub fn on_first_views_over(
+        &mut self,
+        env: &Env,
+        head: BlockNumber,
+        instances: impl Iterator<Item = BlockNumber>,
+    ) {
+        self.first_over_at.retain(|instance, _| *instance > head);
+        instances.for_each(|instance| _ = self.first_over_at.entry(instance).or_insert(env.now));
+    }
+
     /// How many of each instance's leader views have had their time, if more was `due` to be ordered
     /// by then. The first has once the debt is half a timeout, and each other one gets a timeout
-    /// beyond that. No debt arises while the first leaders are `passed_over` anyway.
+    /// beyond that, or beyond an earlier end of the first. No debt arises while the first leaders are `passed_over` anyway.
     pub fn expired_views(
         &mut self,
         env: &mut Env,
         timeout: Duration,
-        due: Option<Duration>,
+        (head, due): (BlockNumber, Option<Duration>),
         passed_over: bool,
     ) -> usize {
         let overdue = due.is_some_and(|due| env.reached(due)) && !passed_over;
@@ -108,7 +124,12 @@ impl ViewTimer {
         // reach only a little way. So it makes its own as well.
         let in_debt = in_debt || (passed_over && was_overdue);
         let later = 1..env.rules.leader_views;
-        let end = |view: u8| due.map(|due| due + timeout / 2 + timeout * view.into());
+        let over_at = self.first_over_at.get(&head.next());
+        let end = |view: u8| {
+            let first_end = due? + timeout / 2;
+            let began = over_at.map_or(first_end, |at| first_end.min(*at));
+            Some(first_end.max(began + timeout * view.into()))
+        };
         let last = later.rev().find(|view| end(*view).is_some_and(|end| env.reached(end)));
         last.map_or(in_debt.into(), |view| usize::from(view) + 1)
     }

@@ -5,12 +5,11 @@ use std::time::Duration;
 use tidelog_core::{Ballot, BlockNumber, Header, Height, Statement, View};
 use tidelog_protocol::Input;
 use tidelog_protocol::wire::{
-    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewChange,
-    ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Cut, DispersalMessage, Message, ViewMessage,
 };
 
 use crate::harness::*;
-use crate::leaders::{answer_ping, complain, follower};
+use crate::leaders::{answer_ping, complain, follower, in_first_view, leave};
 use crate::{any, find};
 
 /// With no round trip measured.
@@ -156,18 +155,6 @@ fn an_overloaded_leader_that_trusts_nobody_verifies_and_proposes_a_backlog_in_eq
     let tips = cuts.map(|it| &it.compact.as_ref().unwrap().tips);
     let heights = tips.map(|tips| Vec::from_iter(tips.iter().map(|it| it.1.height.0)));
     assert_eq!(Vec::from_iter(heights), [[2, 12], [2, 20]], "an opening needs no certificate");
-}
-
-fn in_first_view(instance: u64, body: ViewMessage) -> AgreementMessage {
-    AgreementMessage { instance: BlockNumber(instance), view: View(0), body }
-}
-
-/// The view change with which `from` leaves view 0 of `instance`, and has no lock.
-fn leave(solo: &mut Solo, instance: u64, from: u16) -> Answers {
-    let left = Statement::ViewChange { instance: BlockNumber(instance), view: View(0), lock: None };
-    let view_change = ViewChange { coin: None, lock: None, vote: signer(from).vote(&left) };
-    solo.send(from, in_first_view(instance, ViewMessage::ViewChange(Box::new(view_change))));
-    solo.wait(INSTANT)
 }
 
 /// Validator 0 leads view 1 of instance 5, and proposes in the very poll that opens it.

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tidelog_core::{BlockNumber, Signature, Statement, ValidatorId, ValidatorSet, View};
 use tidelog_protocol::wire::{
-    AvailabilityCertificate, Complaint, ComplaintReport, DispersalMessage, LedgerMessage,
-    LinkMessage, Message, QuorumCertificate, RoundTrips, ViewChange, ViewChangeCertificate,
-    ViewMessage,
+    AgreementMessage, AvailabilityCertificate, Complaint, ComplaintReport, DispersalMessage,
+    LedgerMessage, LinkMessage, Message, QuorumCertificate, RoundTrips, ViewChange,
+    ViewChangeCertificate, ViewMessage,
 };
 
 use tidelog_protocol::Input;
@@ -71,6 +71,18 @@ fn report_thin(solo: &mut Solo, id: u16) -> Answers {
 fn left(answers: &Answers) -> Vec<u64> {
     let left = answers.agreement().filter(|it| matches!(it.body, ViewMessage::ViewChange(_)));
     left.map(|it| it.instance.0).collect()
+}
+
+pub fn in_first_view(instance: u64, body: ViewMessage) -> AgreementMessage {
+    AgreementMessage { instance: BlockNumber(instance), view: View(0), body }
+}
+
+/// The view change with which `from` leaves view 0 of `instance`, and has no lock.
+pub fn leave(solo: &mut Solo, instance: u64, from: u16) -> Answers {
+    let left = Statement::ViewChange { instance: BlockNumber(instance), view: View(0), lock: None };
+    let view_change = ViewChange { coin: None, lock: None, vote: signer(from).vote(&left) };
+    solo.send(from, in_first_view(instance, ViewMessage::ViewChange(Box::new(view_change))));
+    solo.wait(MOMENT / 10)
 }
 
 fn show_certificates(solo: &mut Solo, lanes: &[u16]) {
@@ -457,10 +469,12 @@ fn after_a_withdrawal_it_does_not_wait_for_a_next_leader_that_it_ignores() {
     });
     let withdrawal = Box::new(ViewChange { coin: None, lock: None, vote });
     let answers = solo.say_in(5, 2, ViewMessage::ViewChange(withdrawal));
-    assert_eq!(told(&answers), set(&[1]));
+    assert_eq!(told(&answers), set(&OTHERS));
     assert_eq!(complaint(&solo.wait(Duration::ZERO)).or(complaint(&answers)), Some([0, 5, 0]));
     complain_of(&mut solo, 2, [0, 5, 0]);
-    assert_eq!(told(&complain_of(&mut solo, 3, [0, 5, 0])), set(&[2, 3]));
+    complain_of(&mut solo, 3, [0, 5, 0]);
+    // It shows the way into view 1 only when it leaves that.
+    assert!(any!(leave(&mut solo, 5, 3).said(), ViewMessage::NewView(_)));
 }
 
 #[test]
@@ -472,4 +486,36 @@ fn whoever_leaves_a_later_leader_view_shows_everybody_the_way_into_it() {
     let answers = complain_of(&mut solo, 3, [1, 1, 0]);
     let is_new_view = |message: &Message| matches!(message, Message::Agreement(it) if matches!(it.body, ViewMessage::NewView(_)));
     assert!(answers.sent().any(|it| is_new_view(&it.message) && it.to == set(&OTHERS)));
+}
+
+/// A liar may show its withdrawal to only one validator, and the other liars would join its complaint.
+#[test]
+fn the_second_view_has_one_timeout_from_when_a_quorum_is_known_to_leave_the_first() {
+    type Ending = fn(&mut Solo);
+    let endings: [(Ending, bool); 3] = [
+        (|solo| [2, 3].into_iter().for_each(|from| _ = complain(solo, from, 5)), true),
+        (|solo| [2, 3].into_iter().for_each(|from| _ = leave(solo, 5, from)), true),
+        (|solo| _ = leave(solo, 5, 2), false),
+    ];
+    for (end, is_known) in endings {
+        let mut solo = follower_of(2);
+        end(&mut solo);
+        show_certificates(&mut solo, &[2, 3]);
+        let mut complains = |time| complaint(&solo.wait(time)).is_some_and(|it| it[1] > 0);
+        assert!(!complains(TIMEOUT * 14 / 10), "it has at least as long as a first view");
+        assert_eq!(complains(TIMEOUT * 2 / 10), is_known);
+        assert!(complains(TIMEOUT));
+    }
+}
+
+/// With f validators down, one that is slow makes the quorum seem lost, and then every vote is needed.
+#[test]
+fn a_proposal_that_grows_old_while_no_quorum_is_heard_is_not_left_by_one_validator_alone() {
+    let mut solo = follower_of(2);
+    answer_ping(&mut solo, &OTHERS);
+    show_certificates(&mut solo, &[2]);
+    solo.propose_in(5, 2, &cut(1));
+    let alone = solo.wait(2 * SECOND);
+    assert_eq!((complaint(&alone), left(&alone)), (Some([5, 0, 0]), vec![]));
+    assert_eq!(left(&complain(&mut solo, 3, 5)), [5]);
 }

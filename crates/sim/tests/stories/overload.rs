@@ -166,9 +166,7 @@ fn timers_send_only_pings_to_peers_that_do_not_answer_and_the_rest_once_they_do(
 }
 
 /// The spoilt tip alone stops saving for under a second.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_spoilt_early_tip_and_a_next_leader_that_fails_stop_saving_for_two_seconds_at_most() {
+fn waits_for_a_spoilt_early_tip_and_a_next_leader_that_fails() -> Waits {
     let mut market = Market::open(0, &[]);
     market.trade(2);
     market.cluster.lose(|packet| match packet.message() {
@@ -182,5 +180,18 @@ fn a_spoilt_early_tip_and_a_next_leader_that_fails_stop_saving_for_two_seconds_a
     });
     let waits = market.trade(5);
     assert_eq!(market.cluster.highest_view(), View(2));
+    waits
+}
+
+#[test]
+fn the_leader_after_a_withdrawal_has_only_one_timeout() {
+    let waits = waits_for_a_spoilt_early_tip_and_a_next_leader_that_fails();
+    assert!(waits.stall <= 27 * MOMENT, "{waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_spoilt_early_tip_and_a_next_leader_that_fails_stop_saving_for_two_seconds_at_most() {
+    let waits = waits_for_a_spoilt_early_tip_and_a_next_leader_that_fails();
     assert!(waits.stall <= 2 * SECOND, "known issue: {waits:?}");
 }
