@@ -154,6 +154,7 @@ class World(Processes):
         """
         port, firm = (certify(self.root / f"{it}.pem", "127.0.0.1") for it in ("port", "firm"))
         identity = self.root / "identity.pem"
+        identity.touch(0o600)
         identity.write_text(firm.read_text() + firm.with_suffix(".key").read_text())
         os.environ.update(TIDELOG_CA=str(port), TIDELOG_IDENTITY=str(identity))
         CERTIFICATES.update({PORT + node: port for node in self.everybody})

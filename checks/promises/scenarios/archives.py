@@ -1,5 +1,6 @@
 """A validator's disk and its archive are lost apart, its bucket ails, or its witness."""
 
+import os
 import re
 import subprocess
 import time
@@ -224,6 +225,7 @@ def _harm_pack(bucket, key: str, how: str):
 
 def _give(world, bucket):
     with open(world.config(0), "a") as config:
+        os.fchmod(config.fileno(), 0o600)
         config.write(bucket.settings())
 
 

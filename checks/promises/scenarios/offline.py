@@ -33,6 +33,7 @@ def offline(world):
     def give_bucket():
         for node in KEEPER, *SHARDS:
             with open(world.config(node), "a") as config:
+                os.fchmod(config.fileno(), 0o600)
                 config.write(bucket.settings(str(node)))
 
     first = present()

@@ -50,6 +50,7 @@ def rude(world):
 def strangers(world):
     """Idle sockets, stalled uploads and requests of empty payments at a gateway (N27, N36)."""
     world.found()
+    (world.root / "token").touch(0o600)
     (world.root / "token").write_text("secret")
     for gateway in "g", "control":
         world.gateway(gateway, "--listen-token-file", world.root / "token")

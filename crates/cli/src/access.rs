@@ -164,7 +164,7 @@ impl Access {
             format!(", unless a later charter has added it, which cannot be learned: {why:#}")
         });
         bail!(
-            "no validator or mirror is called {name}{}\nremedy: give an `id` or a `name` from {}; as for the seats, they are 0 to {}",
+            "no validator or mirror is called {name}{}\nremedy: give an `id` or a `name` from {}, or a newcomer's URL; as for the seats, they are 0 to {}",
             doubt.unwrap_or_default(),
             self.cluster.display(),
             cluster.thresholds().n - 1

@@ -9,7 +9,7 @@ use std::time::Duration;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
-use tidelog_core::{NodeId, ValidatorId};
+use tidelog_core::{NodeId, ValidatorId, read_credential, read_text};
 use tokio::time::timeout;
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
@@ -67,26 +67,29 @@ impl Credentials {
         ca: Option<&Path>,
     ) -> Result<Self, Error> {
         // No error quotes a path, since a secret may have been given in its place.
-        let read = |what| {
+        let read = |what, how: fn(&Path) -> std::io::Result<String>| {
             move |path: &Path| {
-                tidelog_core::read_text(path).map_err(|why| {
+                how(path).map_err(|why| {
                     Error::Setup(format!("cannot read the file of the {what}: {why}"))
                 })
             }
         };
-        let token = token.map(read("token")).transpose()?.map(|token| token.trim().to_owned());
+        let token = token
+            .map(read("token", read_credential))
+            .transpose()?
+            .map(|token| token.trim().to_owned());
         if token.as_deref() == Some("") {
             return Err(Error::Setup("the file of the token is empty".into()));
         }
         Ok(Self {
             token,
             identity: identity
-                .map(read("identity"))
+                .map(read("identity", read_credential))
                 .transpose()?
                 .map(|pem| Identity::from_pem(&pem, &pem)),
             ca_pem: ca
                 .filter(|it| !it.is_dir())
-                .map(read("certificates to trust"))
+                .map(read("certificates to trust", read_text))
                 .transpose()?
                 .map(String::into_bytes),
             ca_folder: ca.filter(|it| it.is_dir()).map(PathBuf::from),

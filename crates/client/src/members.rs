@@ -338,7 +338,8 @@ fn named_by_token(cluster: &Cluster, options: &Options) -> Option<BTreeSet<NodeI
     token::nodes_of(options.credentials.token.as_ref().filter(|_| !is_url)?, cluster)
 }
 
-/// The node that is listed at the URL of [`Options::via`], if the token is known to be for another.
+/// The node that is listed at the URL of [`Options::via`], if the token is for another, be that one
+/// that the cluster file lacks.
 /// Any other URL may lead to the token's node through a tunnel or a proxy.
 fn stranger_at_url(cluster: &Cluster, options: &Options) -> Option<Node> {
     let Some(Via::Url(url)) = &options.via else { return None };
@@ -352,7 +353,7 @@ fn stranger_at_url(cluster: &Cluster, options: &Options) -> Option<Node> {
         Some((url.host()?.to_lowercase(), url.port_u16().unwrap_or(usual)))
     };
     listed.retain(|it| port(&it.addresses.client) == port(url));
-    let is_elsewhere = !named.is_empty() && listed.iter().all(|it| !named.contains(&it.id));
+    let is_elsewhere = listed.iter().all(|it| !named.contains(&it.id));
     listed.pop().filter(|_| is_elsewhere)
 }
 
@@ -360,7 +361,8 @@ fn stranger_at_url(cluster: &Cluster, options: &Options) -> Option<Node> {
 fn check_token(cluster: &Cluster, options: &Options, home: &Node) -> Result<(), Error> {
     if let Some(Node { operator, addresses, .. }) = stranger_at_url(cluster, options) {
         return Err(Error::Setup(format!(
-            "the token is not for {}, which is listed at {} and could misuse it; name the node that it is for",
+            "the token is not for {}, which is listed at {} and could misuse it; name the node that it is for. \
+             If that has taken over this address, get the present cluster file from its operator",
             operator.name, addresses.client
         )));
     }

@@ -88,19 +88,58 @@ pub fn read_secret<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 /// The text of a file that holds a secret, unless its mode is too open.
 pub fn read_secret_text(path: &Path) -> Result<String, FileError> {
     let unreadable = |error| FileError::new(path, format!("cannot read it: {error}"), RESTORE);
-    #[cfg(unix)]
-    {
-        use std::os::unix::fs::PermissionsExt;
-        /// Its group may read it, since that is how Kubernetes and systemd hand a secret to a
-        /// process that does not own it.
-        const FORBIDDEN_MODES: u32 = 0o037;
-        let mode = path.metadata().map_err(unreadable)?.permissions().mode() & 0o777;
-        if mode & FORBIDDEN_MODES != 0 {
-            let problem = format!("it holds secrets, but its mode is {mode:04o}");
-            return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
-        }
+    if let Some(mode) = open_mode(path, Origin::Tidelog).map_err(unreadable)? {
+        let problem = format!("it holds secrets, but its mode is {mode:04o}");
+        return Err(FileError::new(path, problem, format!("chmod 600 {}", path.display())));
     }
     read_text(path).map_err(unreadable)
+}
+
+/// The text of a token, a password or a TLS key, unless every user may read its file. No error quotes
+/// the path, since the secret may have been given in its place.
+pub fn read_credential(path: &Path) -> io::Result<String> {
+    let Some(mode) = open_mode(path, Origin::AnyTool)? else { return read_text(path) };
+    Err(io::Error::other(format!(
+        "every user of this machine may read it, since its mode is {mode:04o}; give it the mode \
+         0600, or 0640 with a group of the users that need it"
+    )))
+}
+
+/// What has made a file with a secret.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// Such a file is private from its start, so any wider mode is a mistake.
+    Tidelog,
+    /// Some of those leave the mode open, and protect the file by its place.
+    AnyTool,
+}
+
+/// The mode of a file with a secret, if that is too open. Its group may always read it, since that is
+/// how Debian, Kubernetes and systemd hand a secret to a process that does not own it.
+#[cfg(unix)]
+fn open_mode(path: &Path, origin: Origin) -> io::Result<Option<u32>> {
+    use std::os::unix::fs::MetadataExt;
+    let file = path.metadata()?;
+    let is_open = match origin {
+        Origin::Tidelog => file.mode() & 0o037 != 0,
+        Origin::AnyTool if file.mode() & 0o004 == 0 || !file.is_file() => false,
+        // A file that has only a descriptor left has no place at which others could open it.
+        Origin::AnyTool => path.canonicalize().is_ok_and(|place| {
+            let shelters = |folder: &Path| {
+                // Docker, Podman and Kubernetes mount secrets so, for their one container.
+                let is_mounted =
+                    folder == Path::new("/run/secrets") || folder.join("..data").is_symlink();
+                is_mounted || folder.metadata().is_ok_and(|it| it.mode() & 0o001 == 0)
+            };
+            !place.ancestors().skip(1).any(shelters)
+        }),
+    };
+    Ok(is_open.then_some(file.mode() & 0o777))
+}
+
+#[cfg(not(unix))]
+fn open_mode(_: &Path, _: Origin) -> io::Result<Option<u32>> {
+    Ok(None)
 }
 
 pub(crate) fn require_text(path: &Path, if_missing: &str) -> Result<String, FileError> {

@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use tidelog_node::found::DealtPayers;
+use tidelog_store::durable::{PRIVATE, write_file};
 use tokio::process::Child;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -84,7 +85,7 @@ fn write_files(access: &Access, folder: &Path) -> Result<Vec<OsString>> {
     let mut flags = Vec::new();
     for (flag, name, content) in files {
         if let Some(content) = content {
-            fs::write(folder.join(name), content)?;
+            write_file(&folder.join(name), content.as_bytes(), PRIVATE)?;
             flags.extend([flag.into(), folder.join(name).into()]);
         }
     }

@@ -8,6 +8,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A frozen database held the exporter for ever](a-frozen-database.md)
 - [A liar wrote to the terminal, and decided what `status` exits with](a-liar-at-the-terminal.md)
 - [A member named like another's id got its token](name-like-an-id.md)
+- [A newcomer that named itself in `--via` was not told to give its URL](a-newcomers-name-had-no-remedy.md)
 - [A payment waited out its timeout on a dead connection](call-outlived-by-a-dead-connection.md)
 - [A reload asked for a restart that then failed](reload-asked-for-a-restart-that-failed.md)
 - [A reload said `applied` of changes that it ignored](reload-said-applied-of-a-path-and-a-name.md)
@@ -69,5 +70,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The export wrote into a database that was half restored](an-export-into-a-half-restored-database.md)
 - [The exporter blamed the password for a certificate](exporter-blames-the-password.md)
 - [The exporter refuses three rare kinds of certificate (partly open)](exporter-refuses-rare-certificates.md)
+- [The token of a node that the cluster file lacks went to another node's URL](an-unknown-nodes-token-went-to-a-listed-url.md)
+- [Tokens, TLS keys and passwords were taken from files that everybody could read](secrets-that-everybody-could-read.md)
 - [With its home down, a client sent nothing for a minute after a stall](all-validators-disbelieved.md)
 - [`read` printed Unicode's line separators as they were](unicode-line-separators-in-read.md)

@@ -15,6 +15,7 @@ use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore};
+use tidelog_core::{read_credential, read_text};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_postgres::config::{Host, SslMode, TargetSessionAttrs};
@@ -78,7 +79,7 @@ impl Database {
         );
         if let Some(path) = &self.database_password_file {
             // The error quotes no path, since the password may have been given in its place.
-            let password = tidelog_core::read_text(path).map_err(|why| {
+            let password = read_credential(path).map_err(|why| {
                 anyhow!("cannot read the file of --database-password-file: {why}")
             })?;
             config.password(password.trim_end_matches(['\r', '\n']));
@@ -102,7 +103,7 @@ impl Database {
     fn tls(&self, mode: SslMode) -> Result<Tls> {
         let mut roots = RootCertStore::empty();
         if let Some(path) = self.database_ca.as_ref().filter(|path| *path != SYSTEM_ROOTS) {
-            roots.add_parsable_certificates(certificates(path, &read(path)?)?);
+            roots.add_parsable_certificates(certificates(path, &read(path, read_text)?)?);
         } else if mode != SslMode::Disable {
             roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         }
@@ -112,7 +113,7 @@ impl Database {
         let Some(path) = &self.database_identity else {
             return Ok(Tls::new(builder.with_no_client_auth()));
         };
-        let pem = read(path)?;
+        let pem = read(path, read_credential)?;
         let key = PrivateKeyDer::from_pem_slice(pem.as_bytes())
             .with_context(|| format!("{} holds no key in PEM", path.display()))?;
         Ok(Tls::new(builder.with_client_auth_cert(certificates(path, &pem)?, key)?))
@@ -216,10 +217,9 @@ fn needs_tls(config: &Config, wanted: bool) -> bool {
         || config.get_hostaddrs().iter().any(|it| wanted || !it.is_loopback())
 }
 
-fn read(path: &Path) -> Result<String> {
+fn read(path: &Path, how: fn(&Path) -> io::Result<String>) -> Result<String> {
     // As text, so that `is_passing` does not take it for a failure of the network.
-    tidelog_core::read_text(path)
-        .map_err(|error| anyhow!("cannot read {}: {error}", path.display()))
+    how(path).map_err(|error| anyhow!("cannot read {}: {error}", path.display()))
 }
 
 fn certificates(path: &Path, pem: &str) -> Result<Vec<CertificateDer<'static>>> {

@@ -119,7 +119,8 @@ impl Gateway {
             ),
             _ => bail!(malformed()),
         }
-        let token = address.gateway_token_file.as_deref().map(read_text).transpose();
+        let token =
+            address.gateway_token_file.as_deref().map(tidelog_core::read_credential).transpose();
         // The error quotes no path, since the token may have been given in its place.
         let token = token.context("cannot read the file of --gateway-token-file")?;
         let token = token.map(|token| format!("Bearer {}", token.trim()).parse()).transpose();

@@ -224,12 +224,81 @@ fn a_token_file_as_windows_saves_it_holds_the_same_token() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_token_that_everybody_may_read_is_refused() {
+fn every_reader_refuses_a_credential_that_everybody_may_read() {
     let cluster = Cluster::created(4);
-    fs::write(cluster.path("token"), "secret").unwrap();
-    let open = std::os::unix::fs::PermissionsExt::from_mode(0o644);
-    fs::set_permissions(cluster.path("token"), open).unwrap();
-    let said = cluster.refusal(&["status", "--via", "0", "--token-file", "token"]);
-    assert!(said.contains("its mode is 0644"), "known issue: {said}");
+    set_mode(&cluster, "", 0o755);
+    fs::write(cluster.path("open"), "hunter2").unwrap();
+    set_mode(&cluster, "open", 0o644);
+    let port = "[port]\ncertificate = '../../open'\nkey = '../../open'\n[listen]";
+    cluster.edit(&cluster.config(0), "[listen]", port);
+    let bucket = "[archive]\nbucket = 's3://b'\noptions = { endpoint = 'http://127.0.0.1:1', \
+                  access_key_id = 'a', secret_access_key = 'hunter2' }";
+    cluster.edit(&cluster.config(1), "[archive]", bucket);
+    set_mode(&cluster, &cluster.config(1), 0o644);
+    for folder in [".tidelog", ".tidelog/node-1"] {
+        set_mode(&cluster, folder, 0o755);
+    }
+    let database = "export-tables create --database=postgresql://user@127.0.0.1:1/ledger";
+    for command in [
+        "status --via=0 --token-file=open",
+        "status --identity=open",
+        "gateway --listen-token-file=open",
+        "gateway --listen-identity=open",
+        "submit --key=k --gateway-token-file=open data",
+        &format!("{database} --database-password-file=open"),
+        &format!("{database} --database-identity=open"),
+        &format!("node --config={}", cluster.config(0)),
+        &format!("node --config={}", cluster.config(1)),
+    ] {
+        let said = cluster.refusal(&Vec::from_iter(command.split(' ')));
+        assert!(
+            said.contains("its mode is 0644") && !said.contains("hunter2"),
+            "{command}: {said}"
+        );
+    }
+}
+
+#[test]
+fn a_credential_is_taken_in_the_ways_in_which_systems_hand_it_over() {
+    let cluster = Cluster::empty(0);
+    set_mode(&cluster, "", 0o755);
+    let is_taken = |name| tidelog_core::read_credential(&cluster.path(name)).is_ok();
+    let link = |to, name| std::os::unix::fs::symlink(to, cluster.path(name)).unwrap();
+    for (folder, folder_mode, mode, is_private) in [
+        ("debian", 0o710, 0o640, true),
+        ("systemd", 0o755, 0o440, true),
+        ("umask-007", 0o755, 0o660, true),
+        ("home", 0o750, 0o644, true),
+        ("unlisted", 0o711, 0o644, false),
+        ("pod/..2027", 0o755, 0o644, false),
+    ] {
+        fs::create_dir_all(cluster.path(folder)).unwrap();
+        let file = format!("{folder}/key");
+        fs::write(cluster.path(&file), "secret").unwrap();
+        set_mode(&cluster, &file, mode);
+        set_mode(&cluster, folder, folder_mode);
+        assert_eq!(
+            tidelog_core::read_credential(&cluster.path(&file)).is_ok(),
+            is_private,
+            "{file}"
+        );
+    }
+    // It is the file's own place that counts.
+    link("../unlisted/key", "home/link");
+    link("../home/key", "unlisted/link");
+    assert_eq!(["home/link", "unlisted/link"].map(is_taken), [false, true]);
+    link("..2027", "pod/..data");
+    link("..data/key", "pod/key");
+    assert!(is_taken("pod/key"));
+}
+
+fn set_mode(cluster: &Cluster, name: &str, mode: u32) {
+    let mode = std::os::unix::fs::PermissionsExt::from_mode(mode);
+    fs::set_permissions(cluster.path(name), mode).unwrap();
+}
+
+#[test]
+fn a_name_that_the_cluster_file_lacks_is_refused_with_the_remedy_for_a_newcomer() {
+    let said = Cluster::running(4).refusal(&["status", "--via", "bank-7"]);
+    assert!(said.contains("or a newcomer's URL"), "{said}");
 }

@@ -51,7 +51,10 @@ impl Cluster {
     pub fn empty(n: usize) -> Self {
         let (claim, base_port) = claim_ports();
         let processes = (0..n).map(|_| None).collect();
-        Self { processes, validators: n, folder: TempDir::new().unwrap(), base_port, _claim: claim }
+        // Tokens and TLS keys may then have any mode.
+        let private = std::os::unix::fs::PermissionsExt::from_mode(0o700);
+        let folder = tempfile::Builder::new().permissions(private).tempdir().unwrap();
+        Self { processes, validators: n, folder, base_port, _claim: claim }
     }
 
     /// The files of `n` validators, none of which runs.

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use serde::Deserialize;
-use tidelog_core::{Digest, FileError, read_text, read_toml};
+use tidelog_core::{Digest, FileError, read_credential, read_toml};
 use tidelog_listener::{Access, Credential, Credentials, Entry, Tls};
 
 use super::role::Rights;
@@ -97,7 +97,7 @@ fn listed(path: &Path, credentials: &mut Credentials) -> Result<Vec<Entry<Rights
 }
 
 fn read(path: &Path, flag: &str) -> Result<String, FileError> {
-    read_text(path).map_err(|error| {
+    read_credential(path).map_err(|error| {
         let remedy = format!("check {flag}, and that the gateway's user may read the file");
         // A secret may have been given in the place of its path.
         FileError::new(Path::new(flag), format!("cannot read its file: {error}"), remedy)

@@ -13,6 +13,7 @@ use rcgen::{
 };
 use tidelog_core::Digest;
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
+use tidelog_store::durable::{PRIVATE, write_file};
 
 use crate::clients::traffic::{Source, Traffic};
 use crate::scenario::Scenario;
@@ -58,7 +59,7 @@ impl<'a> Authority<'a> {
         let [certificate_path, key_path] = ["port.crt", "port.key"].map(|name| folder.join(name));
         fs::create_dir_all(folder)?;
         fs::write(&certificate_path, certificate.pem())?;
-        fs::write(&key_path, key.serialize_pem())?;
+        write_file(&key_path, key.serialize_pem().as_bytes(), PRIVATE)?;
 
         let lab = ClientEntry { requests: Some(LAB_REQUESTS), ..self.entry(None)? };
         let traffic = Traffic::new(self.scenario);

@@ -97,6 +97,16 @@ impl Config {
     ) -> Result<Self, FileError> {
         let if_missing = "name a node.toml, as `tidelog dev` and `tidelog found` write them";
         let mut file: NodeFile = read_toml(path, if_missing)?;
+        let is_secret = |key: &&String| {
+            let key = key.to_lowercase();
+            key.ends_with("secret_access_key") || key.ends_with("token")
+        };
+        if let Some(key) = file.archive.options.keys().find(is_secret) {
+            tidelog_core::read_credential(path).map_err(|why| {
+                let remedy = "change its mode, or move the secret to an `AWS_*` variable";
+                FileError::new(path, format!("it holds `archive.options.{key}`, and {why}"), remedy)
+            })?;
+        }
         anchor(&mut file, path.parent().unwrap_or(Path::new("")));
         check::settings(&file)
             .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?;

@@ -188,8 +188,9 @@ fn load_tls(chain: &Path, key: &Path, clients: &[Entry<Client>]) -> Result<Tls, 
         let path = if part == "key" { key } else { chain };
         PortError::Tls { key: part, path: path.to_owned(), problem }
     };
-    let read = |part, path| read_text(path).map_err(|error| unusable(part, error.to_string()));
-    Tls::new(read("certificate", chain)?.as_bytes(), read("key", key)?.as_bytes(), clients)
+    let chain = read_text(chain).map_err(|error| unusable("certificate", error.to_string()))?;
+    let key = tidelog_core::read_credential(key).map_err(|it| unusable("key", it.to_string()))?;
+    Tls::new(chain.as_bytes(), key.as_bytes(), clients)
         .map_err(|UnusablePem { part, problem }| unusable(part, problem))
 }
 

@@ -5,6 +5,7 @@ use tempfile::TempDir;
 use tidelog_client::{Client, Credentials, Error, Identity, Options, Read};
 use tidelog_core::{Digest, ValidatorId};
 use tidelog_node::port::{ClientEntry, PortConfig, Right};
+use tidelog_store::durable::{PRIVATE, write_file};
 use tokio::net::TcpStream;
 
 use crate::cluster::{Cluster, eventually, own_address, payments, pinned, read, save};
@@ -24,7 +25,7 @@ impl Locked {
         let gateway = generate_simple_self_signed(["gateway".to_owned()]).unwrap();
         let files = TempDir::new().unwrap();
         let write = |name: &str, pem: String| {
-            std::fs::write(files.path().join(name), pem).unwrap();
+            write_file(&files.path().join(name), pem.as_bytes(), PRIVATE).unwrap();
             Some(files.path().join(name))
         };
         let token = |name: &str, rights: &[Right]| ClientEntry {

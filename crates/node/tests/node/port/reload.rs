@@ -9,6 +9,7 @@ use rcgen::{
 use tempfile::TempDir;
 use tidelog_core::Digest;
 use tidelog_node::port::{ClientEntry, Port, PortConfig, Right};
+use tidelog_store::durable::{PRIVATE, write_file};
 
 use super::raw::{Caller, client, listing, small_port};
 
@@ -79,7 +80,7 @@ fn certify_with(
     let made = params.self_signed(&key_pair).unwrap();
     let (certificate, key) = (folder.join("port.pem"), folder.join("port.key"));
     std::fs::write(&certificate, made.pem()).unwrap();
-    std::fs::write(&key, key_pair.serialize_pem()).unwrap();
+    write_file(&key, key_pair.serialize_pem().as_bytes(), PRIVATE).unwrap();
     let trusted = reqwest::Certificate::from_der(made.der()).unwrap();
     let https = reqwest::Client::builder().no_proxy().tls_certs_only([trusted]);
     let config = PortConfig {
