@@ -30,6 +30,7 @@ use crate::proofs::Proofs;
 use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
+use crate::reuse::Reuse;
 use crate::signer_metrics::SignerMetrics;
 use crate::signing_key::SigningKey;
 use crate::{Error, Refusal, beats};
@@ -82,7 +83,7 @@ impl Gateway {
     /// its key is newer than all the charters that `client` knows.
     pub async fn open(client: Client, config: Config) -> Result<Self, Error> {
         let Config { listen, paying, signers, audit_log } = config;
-        let access = listen.load()?;
+        let (access, is_shared) = (listen.load()?, listen.applications.is_some());
         // Before the socket, which a gateway that was just killed may hold for as long.
         let means = match &paying {
             Some(paying) => {
@@ -97,7 +98,8 @@ impl Gateway {
             tidelog_daemon::log::register(registry);
             tidelog_daemon::release::register(registry);
         });
-        let audit_log = audit_log.map(|path| AuditLog::open(path, &metrics)).transpose()?;
+        let audit_log =
+            audit_log.map(|path| AuditLog::open(path, is_shared, &metrics)).transpose()?;
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
         let shared = Shared::new(
@@ -186,6 +188,7 @@ pub(crate) fn start_paying(
     let evidence = Evidence::new(disk.clone());
     let import = |earlier| Import::new(earlier, client.clone(), evidence.clone());
     let import = Earlier::open(&disk, committee.id())?.map(import);
+    let reuse = Reuse::new(evidence.clone(), client.clone(), signer.account());
     let receipts = Receipts::new(evidence, client.clone());
     let chains = client.chains();
     let (prover, account) = (chains.clone(), signer.account());
@@ -229,6 +232,7 @@ pub(crate) fn start_paying(
             exposure,
             first_receipts: receipts.clone(),
             receipts,
+            reuse,
             readers: Readers(client.clone()),
             import,
             denial,

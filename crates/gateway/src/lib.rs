@@ -35,6 +35,7 @@ pub mod reads;
 mod receipts;
 mod refusal;
 pub mod request;
+mod reuse;
 mod rights;
 mod signer_metrics;
 mod signing_key;

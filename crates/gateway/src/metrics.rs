@@ -27,6 +27,7 @@ pub struct Metrics {
     pub halts: Counter,
     pub failed_logins: Counter,
     pub audit_log_failing: Gauge,
+    pub audit_log_rationed: Gauge,
     pub answer_seconds: Histogram,
     pub gauges: Gauges,
 }
@@ -93,6 +94,9 @@ impl Metrics {
         let audit_log_failing = Gauge::default();
         let help = "1 while it cannot write its audit log";
         registry.register("audit_log_failing", help, audit_log_failing.clone());
+        let audit_log_rationed = Gauge::default();
+        let help = "Applications that have used up their share of the audit log's disk";
+        registry.register("audit_log_rationed", help, audit_log_rationed.clone());
 
         let answer_seconds = Histogram::new(exponential_buckets(0.01, 2.0, 14));
         let help = "From taking a request to the outcomes of all its payments";
@@ -115,6 +119,7 @@ impl Metrics {
             halts,
             failed_logins,
             audit_log_failing,
+            audit_log_rationed,
             answer_seconds,
             gauges,
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
+use futures::{FutureExt, StreamExt, stream};
 use prometheus_client::metrics::gauge::Gauge;
 use serde::Serialize;
 use tidelog_chain::{KeyHash, Request, Role, Verdict};
@@ -15,7 +16,9 @@ use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
 use crate::chain_end::ChainEnd;
-use crate::driver::{Exposure, Fit, Handle, Known, Offered, Sequence, Settled, Vetting};
+use crate::driver::{
+    Exposure, Fit, Handle, Known, Offered, Sequence, Settled, Vetting, wall_clock,
+};
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
@@ -23,6 +26,7 @@ use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::request::{self, Draft, is_party, repeats};
+use crate::reuse::{Age, Reuse};
 
 /// How long a single request waits for the chain to be read.
 const READ_WAIT: Duration = Duration::from_secs(5);
@@ -36,6 +40,9 @@ const IMPORT_AGAIN: Duration = Duration::from_secs(5);
 /// The pause before a group that has exceeded its application's share is offered again.
 const OFFER_AGAIN: Duration = Duration::from_millis(10);
 
+/// How many old keys of one group are looked up again at once.
+const LOOKED_UP: usize = 64;
+
 /// Each application has its own, and so waits only behind its own requests.
 #[derive(Clone)]
 pub struct Payments {
@@ -47,6 +54,7 @@ pub struct Payments {
     pub receipts: Receipts,
     /// For the answers to payments, which must not wait behind questions about old keys.
     pub first_receipts: Receipts,
+    pub reuse: Reuse,
     pub readers: Readers,
     /// The keys of an earlier release's outbox, which the chain does not know.
     pub import: Option<Import>,
@@ -272,7 +280,8 @@ impl Payments {
         let requests = Arc::new(Vec::from_iter(drafts.into_iter().map(|it| it.request)));
         let offered = self.hand_over(&requests, vetting, wait, sequence).await;
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
-        let Offered { answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
+        let Offered { mut answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
+        self.confirm_old_keys(&mut answers, &requests, proof).await;
         let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
         for (answer, request) in answers.into_iter().zip(&*requests) {
             replies.push(match answer {
@@ -287,6 +296,40 @@ impl Payments {
         self.metrics.conflicts.inc_by(contested as u64);
         self.count(replies.iter().flatten(), replies.len() - taken - contested);
         Ok(Accepted { replies, settled, since, earlier: Vec::new() })
+    }
+
+    /// Replaces the `answers` whose keys another gateway may have used again since.
+    async fn confirm_old_keys(
+        &self,
+        answers: &mut [Result<Known, Box<Refusal>>],
+        requests: &[Request],
+        proof: &SharedProof,
+    ) {
+        let settled = answers.iter().enumerate().filter_map(|(place, answer)| match answer {
+            Ok(Known::Settled(record)) => Some((place, *record)),
+            _ => None,
+        });
+        let (mut settled, mut old) = (Vec::from_iter(settled), Vec::new());
+        settled.sort_unstable_by_key(|(_, record)| record.position);
+        for batch in settled.chunk_by(|one, next| one.1.position.slot == next.1.position.slot) {
+            match self.reuse.age(batch[0].1, wall_clock()).await {
+                Age::Young => break,
+                age => old.extend(batch.iter().map(|(place, _)| (*place, age))),
+            }
+        }
+        let confirm = async |key, age: Age| {
+            age.admit(proof.0.get_or_init(|| self.become_current()).await.clone())?;
+            match self.driver.status(key).await? {
+                Some(known @ Known::Settled(_)) => Ok(known),
+                _ => Err(Refusal::Interrupted("the key has just been forgotten".into())),
+            }
+        };
+        let mut confirmed = stream::iter(old)
+            .map(|(place, age)| confirm(requests[place].key(), age).map(move |it| (place, it)))
+            .buffer_unordered(LOOKED_UP);
+        while let Some((place, answer)) = confirmed.next().await {
+            answers[place] = answer.map_err(Box::new);
+        }
     }
 
     /// Finds those of `drafts` that must be refused if their keys are new. This gateway's charter
@@ -461,11 +504,20 @@ impl Payments {
         }
     }
 
-    /// A folder may be old or damaged, and another copy may pay. So the chain is read before a key is called unknown.
+    /// A folder may be old or damaged, and another copy may pay. So the chain is read before
+    /// a key is called unknown, and before one is answered that may have been used again.
     async fn look_up(&self, key: KeyHash) -> Result<Known, Refusal> {
         let ask = || self.patiently(Wait::Briefly, || self.driver.status(key));
-        if let Some(known) = ask().await? {
-            return Ok(known);
+        match ask().await? {
+            Some(known @ Known::Settled(record)) => {
+                match self.reuse.age(record, wall_clock()).await {
+                    Age::Young => return Ok(known),
+                    age => age.admit(self.become_current().await)?,
+                }
+                return ask().await?.ok_or(Refusal::UnknownKey);
+            }
+            Some(known) => return Ok(known),
+            None => {}
         }
         let refusal = self.become_current().await.err().unwrap_or(Refusal::UnknownKey);
         ask().await?.ok_or(refusal)

@@ -183,6 +183,11 @@ pub enum Refusal {
          the same key"
     )]
     Unrecorded,
+    #[error(
+        "this application has used up its share of the audit log's disk; try again with the same key \
+         once the gateway's operator has made room"
+    )]
+    Rationed,
     #[error("the disk has failed a read; try again later with the same key. The reason: {0}")]
     ReadFailed(String),
     #[error(
@@ -255,6 +260,7 @@ impl Refusal {
             | Self::NotReady(_)
             | Self::Halted(_)
             | Self::Unrecorded
+            | Self::Rationed
             | Self::ReadFailed(_)
             | Self::Interrupted(_)
             | Self::Cluster(_) => (StatusCode::SERVICE_UNAVAILABLE, Code::Unavailable),

@@ -36,6 +36,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway that could not pay said that it was ready](ready-but-unable-to-pay.md)
 - [A gateway that filled its folder again could stay starting for ever](refill-never-polled-again.md)
 - [A gateway that had lowered the retention undid every later raise](lowering-undid-a-later-raise.md)
+- [A gateway that had not read a key's second use answered with its first](a-stale-gateway-answered-a-reused-key.md)
 - [A gateway that lagged gave a paid key 400](refusal-by-an-old-charter.md)
 - [A gateway that may not read](a-gateway-that-may-not-read.md)
 - [A gateway that no node admitted called its keys pending for ever](shut-out-gateway-said-pending.md)
@@ -66,6 +67,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A raise after a lowering made a standby fill its folder for ever](refill-that-began-anew-for-ever.md)
 - [A request that a stream held for a day was paid twice](request-held-without-limit.md)
 - [A request that lay in a paused gateway's socket was paid twice](request-in-a-paused-socket.md)
+- [A restart forgot which payments were exposed](a-restart-forgot-exposed-payments.md)
 - [A retry with fewer topics was described wrongly](retry-was-misdescribed.md)
 - [A reused key got the outcome of its first use](a-reused-key-got-its-first-outcome.md)
 - [A saved payment was reported as denied](denied-though-saved.md)
@@ -119,6 +121,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Near liars passed a gateway among themselves](near-liars-passed-a-chain-around.md)
 - [No alert fired while a nearly full audit disk refused every list](small-line-ended-the-audit-alarm.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
+- [One application's retries filled the audit log's disk, and stopped the others](retries-filled-the-audit-disk.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)
 - [One failed write cancelled payments long before their deadline](disk-error-cancelled-early.md)
 - [One flipped bit in the journal dropped a pending payment](one-flipped-bit-dropped-a-pending-payment.md)

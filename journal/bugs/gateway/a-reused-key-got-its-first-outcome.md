@@ -28,10 +28,8 @@ record holds unless the log's minutes put it within an hour, the least that thos
 
 ## What is left
 
-A gateway that still has the first use, and has not read the second, answers with the first. It cannot
-tell a reuse from a late retry, and keeps keys beyond the retention for the sake of those. That is a
-known issue. Reading the chain first would narrow it, but a restored folder cannot know without a barrier
-that a record is past its retention, so every retry would need one. If 0.4.0 has put both uses into one closed segment, its index has only the first, until
+A gateway that had not read the second use still answered with the first, [until a later fix](a-stale-gateway-answered-a-reused-key.md).
+If 0.4.0 has put both uses into one closed segment, its index has only the first, until
 that is forgotten or `keys/` is deleted.
 
 ## Tests

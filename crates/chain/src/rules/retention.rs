@@ -38,7 +38,7 @@ impl Stated {
 
     /// The longest retention that a key before the slot `end` has. Each has the least that any
     /// charter has stated since it counted, so no charter makes a gateway need a key again.
-    fn before(&self, end: Slot) -> Duration {
+    pub fn before(&self, end: Slot) -> Duration {
         let in_force = self.0.iter().rposition(|(first, _)| *first < end).unwrap_or(0);
         self.0[in_force..].iter().map(|(_, retention)| *retention).min().unwrap_or(Duration::MAX)
     }

@@ -13,6 +13,13 @@ use tidelog_store::durable;
 /// Lines are synced without being asked for once so many bytes wait for that.
 const MOST_UNSYNCED_BYTES: usize = 1 << 20;
 
+/// Which file is open, and how much room its disk has.
+#[derive(Clone, Copy)]
+pub struct Measure {
+    pub file: (u64, u64),
+    pub free_bytes: u64,
+}
+
 pub struct LogFile {
     path: PathBuf,
     /// `None` after a failed sync.
@@ -47,16 +54,16 @@ impl LogFile {
         Ok(())
     }
 
-    /// Whether its disk has room for so many more `bytes`.
-    pub fn has_room_for(&self, bytes: usize) -> bool {
-        let volume = self.file.as_ref().and_then(|it| rustix::fs::fstatvfs(it).ok());
-        // Some file systems state no size.
-        volume.is_none_or(|it| it.f_blocks == 0 || it.f_bavail * it.f_frsize >= bytes as u64)
+    /// `None` while no file is open, and on a file system that states no size.
+    pub fn measure(&self) -> Option<Measure> {
+        let file = self.file.as_ref()?;
+        let volume = rustix::fs::fstatvfs(file).ok().filter(|it| it.f_blocks > 0)?;
+        let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
+        Some(Measure { file: identity(file.metadata().ok()?), free_bytes })
     }
 
     /// Takes the file that has its name now. All that is unsynced is in that file.
     fn named_file(&mut self) -> io::Result<File> {
-        let identity = |it: fs::Metadata| (it.dev(), it.ino());
         let named = fs::metadata(&self.path).map(identity).ok();
         if let Some(file) = self.file.take() {
             if named.is_some() && file.metadata().map(identity).ok() == named {
@@ -71,6 +78,10 @@ impl LogFile {
         file.write_all(&self.unsynced).inspect_err(|_| _ = cut(&file, start))?;
         Ok(file)
     }
+}
+
+fn identity(file: fs::Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
 }
 
 /// If this fails, the torn line is ended when the file is next opened.

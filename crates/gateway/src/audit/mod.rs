@@ -9,6 +9,7 @@ mod allowance;
 mod file;
 mod line;
 mod queue;
+mod room;
 mod trail;
 
 pub use self::line::{Fate, Subject};

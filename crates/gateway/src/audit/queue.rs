@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::file::LogFile;
 use super::line::now;
+use super::room::Room;
 
 /// How long a request waits for its lines to be written.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -61,10 +62,11 @@ pub struct Queue {
 }
 
 impl Queue {
-    /// `is_failing` is 1 while the `file` cannot be written.
-    pub fn start(file: LogFile, is_failing: Gauge) -> Self {
+    /// `is_failing` is 1 while the `file` cannot be written. The `room` on its disk is kept up to date.
+    pub fn start(file: LogFile, is_failing: Gauge, room: Option<Arc<Room>>) -> Self {
+        room.iter().for_each(|it| it.update(file.measure()));
         let (appends, queue) = mpsc::unbounded_channel();
-        tokio::spawn(write(file, queue, is_failing.clone()));
+        tokio::spawn(write(file, queue, is_failing.clone(), room));
         Self { appends, room: Budget::new(QUEUED_BYTES), is_failing }
     }
 
@@ -113,7 +115,12 @@ fn report(is_failing: &Gauge, problem: &str) {
     }
 }
 
-async fn write(mut file: LogFile, mut queue: mpsc::UnboundedReceiver<Append>, is_failing: Gauge) {
+async fn write(
+    mut file: LogFile,
+    mut queue: mpsc::UnboundedReceiver<Append>,
+    is_failing: Gauge,
+    room: Option<Arc<Room>>,
+) {
     // The bytes of the largest lines that have failed. Small ones that still fit do not end the alarm.
     let (mut batch, mut lacked_bytes, mut has_said_resumed) = (Vec::<Append>::new(), 0, false);
     loop {
@@ -121,17 +128,19 @@ async fn write(mut file: LogFile, mut queue: mpsc::UnboundedReceiver<Append>, is
             return;
         }
         let was_failing = is_failing.get() == 1;
-        if batch.is_empty() && !was_failing {
+        if batch.is_empty() && !was_failing && !room.as_ref().is_some_and(|it| it.is_short()) {
             continue;
         }
-        let resumes = was_failing && !has_said_resumed;
+        let (resumes, room) = (was_failing && !has_said_resumed, room.clone());
         let work = spawn_blocking(move || {
             let line = || json!({"time": now(), "action": "audit", "outcome": "resumed"});
             let resumed = resumes.then(|| format!("{}\n", line()).into_bytes());
             let lines = resumed.iter().chain(batch.iter().map(|it| &it.lines.text));
             let must_sync = resumes || batch.iter().any(|it| it.kind == Kind::Received);
             let outcome = file.append(&Vec::from_iter(lines.map(Vec::as_slice)), must_sync);
-            (outcome.map(|()| !was_failing || file.has_room_for(lacked_bytes)), batch, file)
+            room.iter().for_each(|it| it.update(file.measure()));
+            let has_room = || file.measure().is_none_or(|it| it.free_bytes >= lacked_bytes as u64);
+            (outcome.map(|()| !was_failing || has_room()), batch, file)
         });
         let outcome;
         (outcome, batch, file) = match work.await {

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use super::allowance::Allowance;
 use super::file::LogFile;
 use super::line::{Fate, Subject, lines};
 use super::queue::{Kind, PATIENCE, Queue, Unwritten};
+use super::room::{Promise, Room};
 use crate::Refusal;
 use crate::metrics::Metrics;
 
@@ -31,6 +32,8 @@ pub struct AuditLog(Arc<Log>);
 
 struct Log {
     queue: Queue,
+    /// `None` if all applications are one, which may then have all of the disk.
+    room: Option<Arc<Room>>,
     /// By the application's name. All strangers share one.
     shares: Mutex<HashMap<Option<Arc<str>>, Arc<Share>>>,
     open: watch::Sender<Open>,
@@ -52,15 +55,18 @@ struct Open {
 }
 
 impl AuditLog {
-    /// Makes the file if it is missing.
-    pub fn open(path: PathBuf, metrics: &Metrics) -> Result<Self, FileError> {
+    /// Makes the file if it is missing. It `is_shared` if applications have credentials of their own.
+    pub fn open(path: PathBuf, is_shared: bool, metrics: &Metrics) -> Result<Self, FileError> {
         let file = LogFile::open(path.clone()).map_err(|error| {
             let remedy = "name a regular file with --audit-log, in a folder where the gateway's user may write";
             FileError::new(&path, format!("cannot open it as the audit log: {error}"), remedy)
         })?;
-        let (queue, (shares, open)) =
-            (Queue::start(file, metrics.audit_log_failing.clone()), Default::default());
-        Ok(Self(Arc::new(Log { queue, shares, open, refused: metrics.refused.clone() })))
+        let room = is_shared.then(|| Room::new(metrics.audit_log_rationed.clone()));
+        let (queue, (shares, open)) = (
+            Queue::start(file, metrics.audit_log_failing.clone(), room.clone()),
+            Default::default(),
+        );
+        Ok(Self(Arc::new(Log { queue, room, shares, open, refused: metrics.refused.clone() })))
     }
 
     pub fn readiness(&self) -> Result<(), Refusal> {
@@ -118,6 +124,7 @@ impl Trail {
                 trail: self.clone(),
                 all: Vec::from_iter(subjects),
                 valid: Mutex::default(),
+                promise: OnceLock::new(),
             })
         };
         Attempt(self.is_recorded().then(begin))
@@ -139,6 +146,7 @@ struct Subjects {
     all: Vec<Subject>,
     /// Which of them may have a line `received`. It is empty before that, and after their outcomes.
     valid: Mutex<Vec<bool>>,
+    promise: OnceLock<Promise>,
 }
 
 impl Attempt {
@@ -180,10 +188,16 @@ impl Subjects {
     }
 
     async fn receive(self: &Arc<Self>, valid: Vec<bool>) -> Result<(), Refusal> {
-        let ((Log { queue, open, .. }, share), deadline) = (self.log(), Instant::now() + PATIENCE);
+        let ((Log { queue, room, open, .. }, share), deadline) =
+            (self.log(), Instant::now() + PATIENCE);
         drop(share.orphans.try_charge(0).ok_or(Refusal::Busy)?);
         let received = self.all.iter().zip(&valid).filter(|it| *it.1);
         let text = lines(&self.trail.caller, received.map(|(it, _)| (it, Fate::received())));
+        if let Some(room) = room {
+            // The lines of the outcomes are about as long again.
+            let promise = room.promise(&self.trail.caller.name, 2 * text.len() as u64);
+            _ = self.promise.set(promise.ok_or(Refusal::Rationed)?);
+        }
         let lines = queue.admit(text, deadline).await.ok_or(Refusal::Unrecorded)?;
         let mut written = None;
         // Under that lock, so that a stop finds every attempt whose lines are queued.

@@ -2,7 +2,8 @@
 //!
 //! The lease keeps an upload from beginning after such a change, but none can be called back. Its
 //! carriers may have the payment in the clear or for a retired view key, and the log does not show
-//! that. So only the process that has sent it can tell its application (rule Y8).
+//! that. So only the gateway that has sent it can tell its application (rule Y8), and it keeps
+//! that in its folder.
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
@@ -10,6 +11,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tidelog_chain::{KeyHash, Link, Number, Pending};
 use tidelog_core::{Position, Slot};
+
+use crate::Error;
+use crate::folder::Folder;
 
 /// Clones share what they know.
 #[derive(Clone, Default)]
@@ -21,9 +25,11 @@ struct Notes {
     sent: (u64, Number),
     /// The pending keys that were sent for a former list, by the last such list.
     pending: BTreeMap<u64, HashSet<KeyHash>>,
-    /// The exposed indices of each slot. Those payments are the oldest, and so lie side by side.
-    counted: BTreeMap<Slot, (u32, u32)>,
+    counted: Counted,
 }
+
+/// The exposed indices of each slot. Those payments are the oldest, and so lie side by side.
+type Counted = BTreeMap<Slot, (u32, u32)>;
 
 impl Exposure {
     /// Whether the payment that has counted at `position` is exposed.
@@ -47,8 +53,21 @@ impl Exposure {
         }
     }
 
+    /// Adds what the `folder` has, in which these keys are `pending`.
+    pub(super) fn recall(&self, folder: &Folder, pending: &Pending) -> Result<(), Error> {
+        let (sent, counted): (BTreeMap<u64, Vec<KeyHash>>, Counted) =
+            folder.exposed()?.unwrap_or_default();
+        let notes = &mut *self.0.lock();
+        for (former, keys) in sent {
+            let keys = keys.into_iter().filter(|it| pending.number_of(*it).is_some());
+            notes.pending.entry(former).or_default().extend(keys);
+        }
+        notes.counted.extend(counted);
+        Ok(())
+    }
+
     /// These are now the `parties`. It must be told before any link of a slot that has them.
-    pub(super) fn follow(&self, parties: u64, pending: &Pending) {
+    pub(super) fn follow(&self, parties: u64, pending: &Pending, folder: &mut Folder) {
         let notes = &mut *self.0.lock();
         let (former, end) = notes.sent;
         if former < parties {
@@ -56,10 +75,14 @@ impl Exposure {
             notes.pending.entry(former).or_default().extend(keys.map(|it| it.key()));
             notes.sent = (parties, 0);
         }
+        notes.pending.retain(|_, keys| !keys.is_empty());
+        if !(notes.pending.is_empty() && notes.counted.is_empty()) {
+            folder.keep_exposed(&(&notes.pending, &notes.counted));
+        }
     }
 
-    /// The next batch of the chain has counted.
-    pub(super) fn note_link(&self, link: &Link) {
+    /// The next batch of the chain has counted, and has yet to be added to the `folder`.
+    pub(super) fn note_link(&self, link: &Link, folder: &mut Folder) {
         let Notes { pending, counted, .. } = &mut *self.0.lock();
         let context = link.proof.header.payer().and_then(|it| it.part.context);
         let (parties, slot) = (context.map_or(0, |it| it.parties), link.proof.slot);
@@ -71,6 +94,7 @@ impl Exposure {
             !keys.is_empty()
         });
         if let Some((first, last)) = counted.get(&slot) {
+            folder.keep_exposed(&(&*pending, &*counted));
             tracing::info!(
                 "the payments at the indices {first} to {last} of slot {slot} were on their way when \
                  the parties changed, so validators may also have them as the former list had them"

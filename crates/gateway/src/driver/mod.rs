@@ -26,7 +26,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::exposure::Exposure;
 use self::messages::Message;
-pub use self::messages::{Condition, Fit, Known, Offered, Settled, State, Vetting};
+pub use self::messages::{Condition, Fit, Known, Offered, Settled, State, Vetting, wall_clock};
 pub use self::sequence::Sequence;
 use self::session::Session;
 pub use self::session::Setup;

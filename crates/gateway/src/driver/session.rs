@@ -179,7 +179,8 @@ impl Session {
         inbox: &mut mpsc::Receiver<Message>,
         report: &watch::Sender<Condition>,
     ) -> Result<(), Error> {
-        self.exposure.follow(self.parties, self.payer.pending());
+        self.exposure.recall(&self.folder, self.payer.pending())?;
+        self.exposure.follow(self.parties, self.payer.pending(), &mut self.folder);
         self.advance()?;
         self.end_round()?;
         loop {
@@ -273,7 +274,7 @@ impl Session {
         let now = (cluster.sizes().changes(), parties, self.client.fails_over());
         if (self.resizes, self.parties, self.fails_over) != now {
             (self.resizes, self.parties, self.fails_over) = now;
-            self.exposure.follow(parties, self.payer.pending());
+            self.exposure.follow(parties, self.payer.pending(), &mut self.folder);
             self.payer.handle_resize(
                 self.now(),
                 cluster.charter().signers().clone(),
@@ -497,7 +498,7 @@ impl Session {
                 Output::Link(link) => {
                     *links_are_own.get_or_insert(true) &= link.tip.is_own;
                     self.count(&link);
-                    self.exposure.note_link(&link);
+                    self.exposure.note_link(&link, &mut self.folder);
                     records.extend(self.folder.push(running, *link)?);
                 }
                 Output::Signed(signing) => {

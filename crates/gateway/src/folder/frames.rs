@@ -41,6 +41,18 @@ impl Files {
         self.queue.push(path, Box::new(change));
     }
 
+    /// Queues the replacement of a small file at the top of the folder, whole or not at all.
+    pub fn replace_later(&self, path: &str, bytes: Vec<u8>) {
+        self.later(path, move |disk, path| {
+            let draft = format!("{path}.draft");
+            disk.truncate(&draft, 0)?;
+            disk.write(&draft, 0, &bytes)?;
+            disk.sync(&draft)?;
+            disk.rename(&draft, path)?;
+            disk.sync_folder("")
+        });
+    }
+
     /// Queues the removal of a file that has at least so many `bytes`.
     pub fn remove_later(&self, path: &str, bytes: u64) {
         let growth = self.growth.clone();

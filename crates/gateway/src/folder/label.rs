@@ -11,7 +11,6 @@ use super::frames::{self, Files, Scan};
 use crate::Error;
 
 pub const PATH: &str = "label";
-const DRAFT: &str = "label.draft";
 /// The format of the whole folder. It is the first record of the label in every release.
 /// Earlier releases refuse a folder once its label is rewritten, which a start does first.
 const FORMAT: u32 = 3;
@@ -110,11 +109,5 @@ pub fn write(files: &Files, owner: Owner, history: Option<(Beginning, &Ages)>) {
     if let Some(ages) = ages {
         bytes.extend(frames::encode(PATH, bytes.len() as u64, ages));
     }
-    files.later(PATH, move |disk, path| {
-        disk.truncate(DRAFT, 0)?;
-        disk.write(DRAFT, 0, &bytes)?;
-        disk.sync(DRAFT)?;
-        disk.rename(DRAFT, path)?;
-        disk.sync_folder("")
-    });
+    files.replace_later(PATH, bytes);
 }

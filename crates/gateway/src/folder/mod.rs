@@ -9,6 +9,7 @@
 //! | `acks/` | the acks that some of those proofs came without | they are fetched again |
 //! | `former-acks/` | those of a history that is being read again | its receipts may get other acks |
 //! | `batches/` | the batches, while there is room | they are fetched when a receipt is asked for |
+//! | `exposed` | which payments were sent for a former list of parties | their answers no longer say so |
 //! | `receipts/` | receipts that an earlier outbox lacked | they are fetched again |
 //!
 //! One invariant makes all of that safe: **the index has every key from the history's beginning to its tip.**
@@ -40,11 +41,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tidelog_chain::{
     Backlog, Horizon, KeyHash, Link, Number, Pending, Postponed, Predecessors, Reach, Request,
     Signing, Stated, Tip,
 };
-use tidelog_core::{Ack, OrderProof, Position, Receipt};
+use tidelog_core::{Ack, OrderProof, Position, Receipt, SlotTime};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -61,6 +64,7 @@ pub use self::run::Record;
 pub use self::write_queue::Writes;
 use crate::Error;
 
+const EXPOSED: &str = "exposed";
 /// A segment takes this part of the budget, within these bounds.
 const SEGMENTS: u64 = 64;
 const SEGMENT_BYTES: std::ops::RangeInclusive<u64> = 64_000..=64_000_000;
@@ -154,6 +158,12 @@ impl Evidence {
     /// The order proof and the batch of a key, as far as the folder still has them.
     pub fn read(&self, record: &Record) -> Result<(Option<OrderProof>, Option<Bytes>), Error> {
         history::evidence(&Files::new(self.disk.clone()), record)
+    }
+
+    /// The time of a key's block, if the folder still has its order proof.
+    pub fn time(&self, record: &Record) -> Result<Option<SlotTime>, Error> {
+        let proof = repeats::proof(&Files::new(self.disk.clone()), record)?;
+        Ok(proof.map(|it| it.block.slot_time()))
     }
 
     /// Keeps `acks` for a key whose order proof has none. It returns those that were kept first.
@@ -334,6 +344,16 @@ impl Folder {
     /// Adds a batch that has just been signed.
     pub fn sign(&mut self, signing: Signing) {
         self.journal.sign(signing);
+    }
+
+    /// What was last [kept](Self::keep_exposed) of the exposed payments, unless that is damaged.
+    pub fn exposed<T: DeserializeOwned>(&self) -> Result<Option<T>, Error> {
+        self.files.record(EXPOSED, 0)
+    }
+
+    /// Replaces that, durably and before any write that is queued later.
+    pub fn keep_exposed(&mut self, notes: &impl Serialize) {
+        self.files.replace_later(EXPOSED, frames::encode(EXPOSED, 0, notes));
     }
 
     /// Deletes the history. No merge may be under way.

@@ -90,19 +90,23 @@ impl Repeats {
 
     /// `None` if its link is damaged.
     fn stamp(&self, record: &Record) -> Result<Option<Stamp>, Error> {
-        let (slot, (segment, offset), mut read) =
-            (record.position.slot, record.place, self.read.lock());
+        let (slot, mut read) = (record.position.slot, self.read.lock());
         let newest = self.newest.range(..=slot).next_back().map(|(_, stamp)| stamp);
         if let Some(stamp) = newest.or(read.get(&slot)) {
             return Ok(Some(*stamp));
         }
-        let proof =
-            self.files.record_start::<OrderProof>(&numbered(LINKS, segment), offset.into())?;
-        let stamp = proof.filter(|it| it.slot == slot).map(|it| Stamp::of(&it.block));
+        let stamp = proof(&self.files, record)?.map(|it| Stamp::of(&it.block));
         if read.len() == MOST_STAMPS {
             read.clear();
         }
         read.extend(stamp.map(|it| (slot, it)));
         Ok(stamp)
     }
+}
+
+/// The order proof in the link of `record`, unless that is damaged or gone.
+pub fn proof(files: &Files, record: &Record) -> Result<Option<OrderProof>, Error> {
+    let (segment, offset) = record.place;
+    let proof = files.record_start::<OrderProof>(&numbered(LINKS, segment), offset.into())?;
+    Ok(proof.filter(|it| it.slot == record.position.slot))
 }

@@ -56,16 +56,3 @@ fn before_the_cut_over_a_repeat_holds_unless_the_log_shows_it_to_be_within_an_ho
         check(&memory(0), &mut log);
     }
 }
-
-/// Another gateway has forgotten the key and paid it anew, and this one has not read that yet.
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_standby_never_answers_a_reused_key_with_its_first_use() {
-    let mut log = Log::new();
-    let mut standby = Gateway::open(&memory(0), ROOMY).unwrap();
-    standby.pay(&mut log, 0..1, 1).unwrap();
-    standby.wait(&mut log, 2 * HOUR).unwrap();
-    let first = log.positions[&0];
-    log.repeat(0..1, true);
-    assert!(standby.position(0).unwrap() != Some(first), "known issue: it has the first use");
-}

@@ -236,11 +236,27 @@ async fn a_line_that_still_fits_does_not_end_the_alarm_of_a_list_that_does_not()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
-async fn retries_of_one_key_get_a_limited_number_of_lines() {
+#[ignore = "needs root and mount, for a small disk"]
+async fn an_application_that_retries_without_end_does_not_stop_the_others() {
     let cluster = Cluster::running(4);
-    let (_gateway, app) = start(&cluster, &["--audit-log=audit"]);
-    app.pay("again", "", "SECRET").await;
-    submit(&app, "", &["again"; 5000]).await.unwrap();
-    assert!(lines(&cluster, "audit").len() < 5000, "known issue");
+    let disk = SmallDisk::at(&cluster.path("small"), 8);
+    let list = ["looping", "billing"].map(|name| application(name, &["pay", "monitor"]));
+    fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, app) = start(&cluster, &["--applications=list.toml", "--audit-log=small/audit"]);
+    let post = |name, key| app.post(key, "", "SECRET").bearer_auth(name);
+    let is_alarmed = async || {
+        let metrics = app.get("/metrics").bearer_auth("billing").send().await.unwrap();
+        metrics.text().await.unwrap().contains("audit_log_rationed 1")
+    };
+    insist(post("looping", "again")).await;
+    for count in [5000, 500, 50, 1] {
+        while submit(&app, "looping", &vec!["again"; count]).await.is_ok() {}
+    }
+    assert_eq!(send(post("billing", "other")).await.0, 200);
+    assert_eq!(send(app.get("/readyz")).await.0, 200);
+    assert!(is_alarmed().await);
+
+    disk.grow(100);
+    assert_eq!(insist(post("looping", "again")).await.0, 200);
+    assert!(!is_alarmed().await);
 }

@@ -223,10 +223,9 @@ async fn a_restarted_gateway_calls_exposed_what_it_had_sent_for_a_former_list() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue")]
 async fn a_gateway_still_calls_a_saved_payment_exposed_after_a_restart() {
     let cluster = with_an_exposed_payment().await;
-    for round in ["before the restart", "known issue"] {
+    for round in ["before the restart", "after it"] {
         let (_gateway, app) = start(&cluster, &[]);
         app.pay("exposed", "", "10").await;
         assert!(is_exposed(&app, "exposed").await, "{round}");
