@@ -62,6 +62,22 @@ def test_a_refuted_read_raises_its_slot_and_a_sound_one_says_what_it_has_discard
         assert [it.slot for it in Gateway(address).read(4, topic="bob", discarded=2)] == [4]
 
 
+def test_each_request_has_the_last_pages_tail_and_what_was_discarded_at_another_gateway() -> None:
+    asked = []
+
+    def answer(path: str) -> list[bytes]:
+        query = parse_qs(urlsplit(path).query)
+        asked.append((query.get("tail"), query.get("discarded")))
+        start = int(query["from"][0])
+        page = {"entries": [], "next": start + 1, "retrieved": 4}
+        tail = {"tail": f"tail {start}"} if start < 2 else {}
+        return [OK, json.dumps(page | tail).encode()]
+
+    with http_port(answer) as address:
+        assert not list(Gateway(address).read(topic="bob", discarded=0))
+    assert asked == [(tail, ["0"]) for tail in [None, ["tail 0"], ["tail 1"], None]]
+
+
 def test_a_reader_without_view_keys_warns_and_a_client_finds_them_by_the_variable(
     local: Any, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -133,6 +133,17 @@ impl Client {
         Delivery::new(self.validators.clone(), select.topic.is_some(), select.from)
     }
 
+    /// Adds the slots of `topic` before `until` to those that have been `seen`, so that a
+    /// [`Tail`](crate::Tail) of another client can be compared with them.
+    pub async fn read_tail(
+        &self,
+        topic: bytes::Bytes,
+        seen: &mut crate::Seen,
+        until: Slot,
+    ) -> Result<(), Error> {
+        crate::tail::read(&self.validators, topic, seen, until).await
+    }
+
     /// The slot of the newest [`Error::Misled`] that any of its reads may have been given.
     pub fn last_refuted(&self) -> Option<Slot> {
         self.validators.reviews.record.borrow().refutations.last().map(|it| it.slot)

@@ -4,8 +4,8 @@
 //! or view keys come. What was only read ahead is then read again. What was delivered cannot be
 //! taken back, so a refutation of it is an error for good.
 //!
-//! A new read may continue an earlier one. So it fails too if it begins after a refuted slot, and no
-//! later than any read had got by then, unless its application has discarded what it was given.
+//! A new read may continue an earlier one, with pages from anywhere in between. So it fails too if it
+//! begins after a refuted slot, unless its application has discarded what it was given.
 
 use tidelog_core::{Culprit, Slot};
 use tokio::time::timeout;
@@ -19,8 +19,7 @@ pub struct Delivery {
     validators: Validators,
     /// No other read rests on signers.
     is_by_topic: bool,
-    /// Where the read began, and the slot after all that it has delivered.
-    start: Slot,
+    /// The slot after all that the application has.
     next: Slot,
     /// How many of the client's refutations are known not to concern the application.
     cleared: usize,
@@ -42,15 +41,7 @@ struct Knowledge {
 impl Delivery {
     pub(crate) fn new(validators: Validators, is_by_topic: bool, from: Slot) -> Self {
         let (cleared, discarded, knowledge) = Default::default();
-        let mut it = Self {
-            validators,
-            is_by_topic,
-            start: from,
-            next: from,
-            cleared,
-            discarded,
-            knowledge,
-        };
+        let mut it = Self { validators, is_by_topic, next: from, cleared, discarded, knowledge };
         it.knowledge = it.present_knowledge();
         it
     }
@@ -61,14 +52,14 @@ impl Delivery {
         let refutations = &self.validators.reviews.record.borrow().refutations;
         let last = refutations.iter().position(|it| Some(it.slot) == discarded);
         self.discarded = last.map_or(0, |at| at + 1);
-        (self.start, self.next, self.cleared) = (from, from, self.discarded);
+        (self.next, self.cleared) = (from, self.discarded);
     }
 
     /// The read turns out to begin at `slot`, where its period does. Its application may have the
     /// periods before.
     pub fn begin_at(&mut self, slot: Slot) {
         if slot > self.next {
-            (self.start, self.next, self.cleared) = (slot, slot, self.discarded);
+            (self.next, self.cleared) = (slot, self.discarded);
         }
     }
 
@@ -85,9 +76,8 @@ impl Delivery {
         }
         self.validators.reviews.update(&self.validators.epochs.members());
         let refutations = &self.validators.reviews.record.borrow().refutations;
-        let news = refutations[self.cleared..].iter();
-        let given = news.filter(|it| it.slot < self.next && self.start <= it.reach);
-        if let Some(slot) = given.map(|it| it.slot).min() {
+        let news = refutations[self.cleared..].iter().map(|it| it.slot);
+        if let Some(slot) = news.filter(|it| *it < self.next).min() {
             return Err(Error::Misled(slot));
         }
         self.cleared = refutations.len();
@@ -138,18 +128,7 @@ impl Delivery {
 
     /// The application has been given all before `next`.
     pub fn advance(&mut self, next: Slot) {
-        if next <= self.next || !self.is_by_topic {
-            return;
-        }
-        self.next = next;
-        self.validators.reviews.record.send_if_modified(|record| {
-            record.delivered = record.delivered.max(next);
-            // These were found after the last check.
-            record.refutations[self.cleared..]
-                .iter_mut()
-                .for_each(|it| it.reach = it.reach.max(next));
-            false
-        });
+        self.next = self.next.max(next);
     }
 
     fn present_knowledge(&self) -> Knowledge {

@@ -30,7 +30,8 @@ use crate::memos::Memos;
 use crate::source::Source;
 use crate::validators::{ATTEMPT_TIMEOUT, Validators};
 use crate::{
-    Delivery, Entry, Error, Landmark, Origin, Page, PeriodError, Reached, Read, Reader, period,
+    Delivery, Entry, Error, Landmark, Origin, Page, PeriodError, Reached, Read, Reader, Stretch,
+    period,
 };
 
 /// More entries than this are not held while a read waits. A liar's batch can have 2 million, of 120 bytes each.
@@ -135,6 +136,13 @@ impl Peeked<'_> {
         Provenance { validator: page.validator, landmark: page.landmark, stream: page.stream }
     }
 
+    /// What it adds to a [tail](crate::Tail), if its reader [keeps those](EntryReader::keeping_tails).
+    pub fn stretch(&self) -> Stretch {
+        let mut stretch = self.reader.stretch.clone().unwrap_or_default();
+        stretch.slots = self.reader.from..self.next;
+        stretch
+    }
+
     /// Moves the reader past the page.
     pub fn take(self) -> Entries {
         let Self { reader, next } = self;
@@ -187,6 +195,8 @@ pub struct EntryReader {
     from: Slot,
     /// All transactions of the slots from there on that have been read.
     unjudged: Option<Entries>,
+    /// That of the last page, if it keeps tails.
+    stretch: Option<Stretch>,
     current: bool,
     failed: bool,
     /// When it had its first new slot, or has last asked a second source.
@@ -225,6 +235,7 @@ impl EntryReader {
             needs_view_keys: source.topic.is_some(),
             unsigned,
             unjudged: None,
+            stretch: None,
             since,
             until,
             must_search: since.or(until).is_some(),
@@ -254,6 +265,21 @@ impl EntryReader {
     #[must_use]
     pub fn needing_view_keys(self) -> Self {
         Self { needs_view_keys: true, ..self }
+    }
+
+    /// For a read that continues no other, and so is not told of what has been refuted before it.
+    #[must_use]
+    pub fn afresh(mut self) -> Self {
+        let last =
+            self.source.validators.reviews.record.borrow().refutations.last().map(|it| it.slot);
+        self.delivery.iter_mut().for_each(|it| it.restart(self.from, last));
+        self
+    }
+
+    /// Has it hash each payment for [`Peeked::stretch`], if it reads by topic. No other read rests on signers.
+    #[must_use]
+    pub fn keeping_tails(self) -> Self {
+        Self { stretch: self.source.topic.is_some().then(Stretch::default), ..self }
     }
 
     /// The next entries, or `None` at the end and after an error. Cancelling this loses nothing.
@@ -474,6 +500,9 @@ impl EntryReader {
     fn select(&mut self, page: &Page) -> Result<Entries, Error> {
         if page.is_before_cut_over && !self.unsigned {
             return Err(Error::BeforeSigning);
+        }
+        if self.stretch.is_some() {
+            self.stretch = Some(Stretch::of(page, self.from, self.first_unsettled()));
         }
         let reached =
             page.times.iter().find(|(_, time)| self.until.is_some_and(|it| time.get() >= Some(it)));

@@ -44,21 +44,17 @@ struct Kept {
     arrival: u64,
 }
 
-/// What has been refuted, and who can have been given it.
+/// What has been refuted.
 #[derive(Default)]
 pub(crate) struct Record {
     /// In the order in which they were found. Each takes `agree` signers that lie.
     pub refutations: Vec<Refutation>,
-    /// The end of the furthest page that any read by topic has delivered.
-    pub delivered: Slot,
 }
 
 pub(crate) struct Refutation {
     /// The first slot of the block.
     pub slot: Slot,
     root: Digest,
-    /// How far a reader can have got that was given the false claim.
-    pub reach: Slot,
 }
 
 impl Open {
@@ -145,11 +141,11 @@ impl Reviews {
     /// Notes that an accepted `claim` is false.
     pub fn refute(&self, claim: &Claim) {
         let (slot, root) = (claim.block().first_slot, claim.root());
-        self.record.send_if_modified(|Record { refutations, delivered }| {
+        self.record.send_if_modified(|Record { refutations }| {
             let is_new = refutations.iter().all(|it| (it.slot, it.root) != (slot, root));
             if is_new {
                 tracing::error!(%slot, "signers have lied together with a payer, so discard what reads by topic have given from this slot on");
-                refutations.push(Refutation { slot, root, reach: *delivered });
+                refutations.push(Refutation { slot, root });
             }
             is_new
         });

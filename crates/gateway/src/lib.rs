@@ -39,6 +39,7 @@ mod reuse;
 mod rights;
 mod signer_metrics;
 mod signing_key;
+mod tails;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.
 #[allow(missing_docs, reason = "generated")]

@@ -6,6 +6,9 @@
 //!
 //! What a cursor has read ahead is reviewed whenever a page is cut from it, and is read again if the
 //! client has learnt anything since that could change it.
+//!
+//! A page of a topic names its [`Tail`], which the application sends with its next request. So the
+//! late check goes on at whichever gateway gets that, also if this one is gone.
 
 use std::collections::VecDeque;
 use std::str::FromStr;
@@ -14,13 +17,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tidelog_client::{
-    CROWDED_ENTRIES, Client, Delivery, Entry, EntryReader, Origin, Reached, Read, Select,
+    CROWDED_ENTRIES, Client, Delivery, Entry, EntryReader, Origin, Reached, Read, Seen, Select,
+    Tail,
 };
 use tidelog_core::{Cluster, Envelope, Position, Sealed, Slot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Refusal;
 use crate::forks::ReadWatch;
+use crate::{Refusal, tails};
 
 /// Cursors that are kept between reads, and the memory that they may take between them. The newest is
 /// kept in any case.
@@ -49,8 +53,9 @@ const _: () = assert!(
 const PREFIX_AGE: Duration = Duration::from_secs(1);
 /// After this, a read that has found little so far is answered with that, unless it has yet to become current.
 const SEARCH_TIME: Duration = Duration::from_secs(10);
-/// A read from here has one empty page, which names the validator's prefix.
-const BEYOND_THE_LOG: Position = Position { slot: Slot(1 << 53), index: 0 };
+/// A read from here has one empty page, which names the validator's prefix. It is the highest
+/// slot that every language's JSON can hold.
+const BEYOND_THE_LOG: Position = Position { slot: Slot((1 << 53) - 1), index: 0 };
 
 /// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
 /// gateway's room for answers at a node, which all applications share.
@@ -98,6 +103,8 @@ pub struct Page {
     pub current: bool,
     /// The slot of the newest refutation, of which the application is known to hold nothing.
     pub discarded: Option<Slot>,
+    /// Only while a late signer can still refute what the application has.
+    pub tail: Option<String>,
 }
 
 /// What a reader has returned, up to the slot `next`, and no page has had.
@@ -138,6 +145,8 @@ pub struct Cursor {
     /// The first position that no page has had.
     from: Position,
     ahead: Ahead,
+    /// From its last page's tail to the end of what it has read.
+    seen: Seen,
     /// When a validator last named its prefix.
     told_at: Instant,
     /// Whether the present read has reached its end, rather than being cut short.
@@ -160,13 +169,16 @@ impl Reads {
     pub async fn locate(&self, mut wanted: Wanted, start: Start) -> Result<Wanted, Refusal> {
         let checked = wanted.select.topic.as_deref().map_or(Ok(()), Envelope::check_topic);
         checked.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        // These continue no earlier read.
+        if matches!(start, Start::Latest)
+            || matches!(start, Start::At(it) if it >= BEYOND_THE_LOG.slot)
+        {
+            wanted.discarded = self.client.last_refuted();
+        }
         wanted.select.from = match start {
             Start::At(slot) => slot,
             Start::Oldest => Slot(0),
-            Start::Latest => {
-                wanted.discarded = self.client.last_refuted();
-                self.client.fresh_head().await?
-            }
+            Start::Latest => self.client.fresh_head().await?,
         };
         // A mistyped name would otherwise seem to have paid nothing.
         if let Some(name) = &wanted.payer {
@@ -231,6 +243,36 @@ impl Reads {
         cursor.review().map(|_| cursor)
     }
 
+    /// Fails unless this gateway finds the same as the `tail` that the application of `cursor` has
+    /// sent. That takes a read of those slots, as far as no cursor has seen them.
+    pub async fn compare(&self, cursor: &mut Cursor, tail: &str) -> Result<(), Refusal> {
+        let topic = cursor.select.topic.clone();
+        let Some((Tail { from, until, digest }, topic)) =
+            tails::parse(tail, topic.as_deref())?.zip(topic)
+        else {
+            return Ok(());
+        };
+        let known = {
+            let kept = self.kept.lock();
+            let cursors = kept.iter().map(|(it, _)| it).chain([&*cursor]);
+            let seen =
+                cursors.filter(|it| it.select.topic == cursor.select.topic).map(|it| &it.seen);
+            seen.filter(|it| it.slots().contains(&from)).max_by_key(|it| it.slots().end).cloned()
+        };
+        // What a cursor has seen may have been refuted since, so only a new read finds a difference.
+        for mut seen in known.into_iter().chain([Seen::none(from)]) {
+            let read = self.client.read_tail(topic.clone(), &mut seen, until).await;
+            cursor.check_delivered().and(read.map_err(Refusal::from))?;
+            if seen.digest(from..until) == digest {
+                seen.forget_before(from);
+                cursor.seen.prepend(seen);
+                return Ok(());
+            }
+        }
+        tracing::error!(slot = %from, "an application has other payments from this slot on than this gateway finds, so signers have lied together with a payer");
+        Err(Refusal::Misled(from))
+    }
+
     pub fn keep(&self, mut cursor: Cursor) {
         cursor.stop_reading();
         let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
@@ -252,7 +294,7 @@ impl Reads {
         delivery.check()?;
         Ok(Cursor {
             client: client.clone(),
-            reader: client.read_ahead(select.clone()),
+            reader: client.read_ahead(select.clone()).keeping_tails(),
             select,
             delivery,
             forks: self.forks.clone(),
@@ -260,6 +302,7 @@ impl Reads {
             payer,
             from,
             ahead: Ahead::nothing(from.slot),
+            seen: Seen::none(from.slot),
             told_at: Instant::now(),
             has_ended: false,
         })
@@ -307,8 +350,10 @@ impl Cursor {
         let is_stale = self.delivery().review(has_unreadable)?;
         if is_stale {
             let from = self.from.slot;
-            self.reader = self.client.read_ahead(Select { from, ..self.select.clone() });
+            self.reader =
+                self.client.read_ahead(Select { from, ..self.select.clone() }).keeping_tails();
             (self.ahead, self.has_ended) = (Ahead::nothing(from), false);
+            self.seen.forget_from(from);
         }
         Ok(is_stale)
     }
@@ -335,6 +380,7 @@ impl Cursor {
             return Ok(false);
         };
         self.forks.admit(page.provenance(), self.select.follow, &mut self.checked_request).await?;
+        self.seen.add(page.stretch());
         let more = page.take();
         ahead.is_period_over = self.reader.is_period_over();
         (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
@@ -490,7 +536,16 @@ impl Cursor {
             retrieved,
             current,
             discarded: self.delivery.discarded(),
+            tail: self.cut_tail(),
         }
+    }
+
+    fn cut_tail(&mut self) -> Option<String> {
+        let (seen, until) = (self.seen.slots(), slot_after(self.from));
+        let tail =
+            self.seen.tail(seen.start.max(until.minus(tails::MOST_SLOTS))..until.min(seen.end));
+        self.seen.forget_before(tail.map_or(self.from.slot, |it| it.from));
+        Some(tails::print(tail?, self.select.topic.as_ref()?))
     }
 
     /// The memory that it holds. What it has read ahead can be a batch of millions of tiny transactions.

@@ -148,8 +148,10 @@ impl<S: Surroundings> Judge<'_, S> {
             client = client
                 .confirming(&Vec::from_iter(chosen.iter().map(|it| it.id)), chosen.agree())?;
         }
-        let (mut reader, mut digest) =
-            (client.entries(Select { topic, since, until, ..Select::default() }), Digest::ZERO);
+        let (mut reader, mut digest) = (
+            client.entries(Select { topic, since, until, ..Select::default() }).afresh(),
+            Digest::ZERO,
+        );
         while let Some(page) = reader.next().await {
             for it in page?.into_all() {
                 digest =

@@ -39,6 +39,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Creating an empty partition stopped the export](an-empty-partition-stopped-the-export.md)
 - [Errors quoted secrets that were given as paths or URLs](secrets-in-paths-and-urls.md)
 - [Errors quoted secrets](errors-quoted-secrets.md)
+- [Moving the export's position ended the late check](moving-the-position-ended-the-late-check.md)
 - [One client's retries jammed a validator](retries-jam-a-validator.md)
 - [One failed read locked an open port until the next restart](failed-read-locked-the-port.md)
 - [One hung spare made a Python follower fall behind without end](a-hung-spare-and-python.md)
@@ -58,15 +59,17 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Python's `follow("latest")` missed what was paid after the call](python-latest-began-too-late.md)
 - [Python's current read through a gateway ignored its timeout](python-current-read-waits-for-ever.md)
 - [Revoking the last client opened a port, or failed](last-client-revoked.md)
+- [Rows that arrived while a trigger was dropped were never booked](export-went-on-without-its-trigger.md)
 - [Survivors said ready though more than f validators did not vote](ready-without-voters.md)
 - [The export ended before a restore had brought back the key that its trigger needs](export-ended-before-a-restore-brought-a-key.md)
-- [The export goes on beside books that were restored alone](export-beside-books-that-were-restored-alone.md)
 - [The export guessed when a restore was over](an-export-guessed-the-end-of-a-restore.md)
 - [The export never counted its rows](export-never-counted-its-rows.md)
 - [The export passed the booking trigger by](export-passed-the-booking-trigger-by.md)
 - [The export to an unlogged table had a silent hole](export-to-an-unlogged-table.md)
 - [The export took a new server's tables for the old ones, and waited for a renamed trigger](export-took-a-new-server-for-the-old.md)
 - [The export went on after its rows alone were restored](export-went-on-behind-old-rows.md)
+- [The export went on behind rows that a crash had taken from an unlogged table](export-went-on-behind-a-crashed-unlogged-table.md)
+- [The export went on beside books that were restored alone (partly open)](export-beside-books-that-were-restored-alone.md)
 - [The export wrote into a database that was half restored](an-export-into-a-half-restored-database.md)
 - [The exporter blamed the password for a certificate](exporter-blames-the-password.md)
 - [The exporter refuses three rare kinds of certificate (partly open)](exporter-refuses-rare-certificates.md)

@@ -1,25 +1,25 @@
-# The export goes on beside books that were restored alone
-
-This bug is open.
+# The export went on beside books that were restored alone (partly open)
 
 **Found by** the design of [the seal](../../decisions/clients/sealing-the-export.md#what-no-rule-can-remove), which also shows that no fix is possible while the books are in another system.
 
-**How it shows.** A trigger books a payment in `wallet`, and `pg_restore --clean -t wallet` takes that table back. The next export exits 0, and the payment is never booked again.
+**How it showed.** A trigger books a payment in `wallet`, and `pg_restore --clean -t wallet` takes that table back. The next export exited 0, and the payment was never booked again.
 
-**Cause.** The seal covers the exporter's two tables, and nothing tells the exporter what the books are.
+**Cause.** The seal covered the exporter's two tables, and nothing told the exporter what the books are.
 
-**The attempt.** That proof does not cover books in the same database, so we tried to find them and to seal them too. A write can find them without any right: after its `COPY`, `pg_locks` lists every table that its triggers have written. On PostgreSQL 15 that gave the books, and also a scratch table that the trigger only clears. Guards on those tables are out of the question, since the firm's applications write them all day. That leaves what the catalogue shows:
+**Fix.** After its `COPY`, a write finds in `pg_locks` the tables that its triggers have written, which takes no right. The seal remembers their names and object ids, and breaks when one of those names is another table's. [The decision](../../decisions/clients/what-the-seal-remembers.md) has the options.
 
-| what is done to the books | rows go back | new object id | new file |
-| --- | --- | --- | --- |
-| `pg_restore --clean` | yes | yes | yes |
-| `TRUNCATE`, and a load | yes | no | yes |
-| `DELETE`, and a load | yes | no | no |
-| `VACUUM FULL`, or a column's new type | no | no | yes |
-| a migration that copies the table and swaps the names | no | yes | yes |
+| what is done to the books | rows go back | new object id | new file | the export |
+| --- | --- | --- | --- | --- |
+| `pg_restore --clean` | yes | yes | yes | stops |
+| `TRUNCATE`, and a load | yes | no | yes | **goes on** |
+| `DELETE`, and a load | yes | no | no | **goes on** |
+| `VACUUM FULL`, or a column's new type | no | no | yes | goes on |
+| a migration that copies the table and swaps the names | no | yes | yes | **stops** |
 
-Each kind of restore looks like something harmless, or like nothing. Sealing the object ids would catch one kind in three. It would also stop the export at every such migration, and whenever a dated partition of the books is dropped. So we did not build it.
+A first attempt had rejected this, since a dated partition of the books would stop the export when it is dropped. Going by the name mends that: a name that is gone stops nothing.
 
-We also considered refusing a `--next-slot` beyond the log's end, which is the one false word that can be proven false. `adopt` does not read the log, and an exporter would see it only until the log has grown that far.
+**Cost.** Such a migration takes an `adopt`, and so does a job that recreates a logged table which a trigger writes. A write with rows and triggers makes two more queries, in the round trips that it makes anyway.
 
-**Test.** `books_that_are_restored_alone_stop_the_export` is expected to fail.
+**What is left.** The two kinds of load, a restore of one partition, tables that only a deferred trigger writes, and a restore before the first row after an `adopt`. Each kind of load [looks like something harmless](../../../docs/internals/impossibilities.md#books-that-go-back-alone), and costs the payments since the backup, in silence. We also considered refusing a `--next-slot` beyond the log's end, which is the one false word that can be proven false. `adopt` does not read the log, and an exporter would see it only until the log has grown that far.
+
+**Tests.** `books_that_are_restored_alone_stop_the_export`. `books_whose_rows_are_loaded_again_in_place_stop_the_export` is expected to fail.

@@ -26,6 +26,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A mirror's barrier did not pass for three minutes](a-mirrors-barrier-did-not-pass.md)
 - [A missed block looked ten seconds old](a-missed-block-looked-old.md)
 - [A pause, a handover, a fallback or the end of a page ended the late check](late-check-ended-with-its-request.md)
+- [A payee kept a refuted page behind a balancer, or after its gateway restarted](a-payee-kept-a-refuted-page.md)
 - [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
 - [A read ended where the log had ended at an earlier request](old-prefix-in-a-page.md)
@@ -71,6 +72,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The order to discard looked like a passing failure](order-to-discard-looked-like-a-timeout.md)
 - [True answers, given just in time, held up reading](answers-just-in-time.md)
 - [Two verifiers that differed](verifiers-that-differed.md)
+- [`/v1/verify` was described with a 409 that it never gives](verify-promised-a-409.md)
 - [`set-mirrors` locked a validator out of its cluster file](set-mirrors-changed-the-owner.md)
 - [`set-mirrors` removed nobody, in silence](set-mirrors-removed-nobody.md)
 - [`submit --lines --receipt` failed once a charter had set `agree`](compact-receipts-after-agree.md)

@@ -21,6 +21,7 @@ The client port, the Rust and Python libraries, and the export to PostgreSQL. In
 - [Any load by somebody else breaks a seal](sealing-the-export.md) on its tables, and only an operator's command makes a new seal.
 - The exporter [turns off the server's timeouts](exporter-and-postgresql-settings.md) for its own session.
 - [Every write locks the tables and checks them](checking-the-exports-tables.md), and [the late check outlasts a restart](the-exports-late-check.md).
+- [The seal remembers triggers, files and books](what-the-seal-remembers.md), so that a write notices what has gone.
 
 ## Superseded
 

@@ -33,4 +33,4 @@ An exporter that has convicted too many signers cannot know whether they had als
 
 The check finds a false row only if the liars stop, or an exporter hears the honest mirror, within 64 blocks. A run without `--follow` does not wait for it. In an independent review, eight such runs in a row missed a mirror that was 0.3 s farther.
 
-A verdict is only in memory until the database has it, so an exporter that is killed in between leaves just the tail. Moving the position drops the tail, which is a known issue.
+A verdict is only in memory until the database has it, so an exporter that is killed in between leaves just the tail. Moving the position dropped the tail, [until a later fix](../../bugs/clients/moving-the-position-ended-the-late-check.md).

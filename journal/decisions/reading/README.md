@@ -28,6 +28,7 @@ Receipts, verified reads, topics, mirrors and shards.
 - A mirror can be [split into a coordinator and shards](shards.md), which [seldom ask for second copies](payees-that-keep-up.md) while their links are full, and have [enough work and a calm estimate](shards-at-2-kb.md) to fill them.
 - A mirror's bucket [holds the proofs of every block](an-archive-proves-itself.md), so a copy of it can be read with all validators off.
 - [The late check belongs to the client](late-check-of-a-client.md), and not to one request.
+- [The reader carries its tail](a-tail-that-the-reader-carries.md), so that the late check outlasts a gateway.
 - A page says [whose attestations count in epoch 0, once it has ended](mirrors-across-the-first-handover.md).
 
 ## Superseded

@@ -46,4 +46,4 @@ Seconds to read 100,600 payments of 200 bytes from three mirrors, as the median 
 | the same of foreign payments, which reads the key file for each | 0.51 (0.47 to 0.54) | 0.45 (0.35 to 0.61) |
 
 ## What remains
-The record is in memory. A gateway that restarts between the lie and the late signer tells nobody, and neither does a command that has ended. G14 now says "the same running client or gateway". Storing the claims would need a folder, which a gateway that only reads does not have.
+The record is in memory, so a gateway that restarted told nobody. [The reader now carries its tail](a-tail-that-the-reader-carries.md), and the rule about who is told has changed with that.

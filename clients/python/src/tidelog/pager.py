@@ -26,6 +26,7 @@ class _Page(NamedTuple):
     next: int
     retrieved: int
     discarded: int | None
+    tail: str | None
     no_view_keys: bool
 
 
@@ -44,9 +45,11 @@ class Pager:
     ):
         self._port, self._on_unreadable, self._has_warned = port, on_unreadable, False
         self._terms = {"topic": topic, **terms, "unsigned": "true" if unsigned else None}
-        self._slot, self._first = start, _Page([], 0, 0, None, False)
+        self._slot, self._first = start, _Page([], 0, 0, None, None, False)
         # It tells the gateway that this read holds nothing of what has been refuted.
         self._discarded = discarded
+        # With this, any gateway can tell whether what this read has yielded is refuted later.
+        self._tail: str | None = None
         if start == "latest":
             self._begin_at_latest()
 
@@ -89,7 +92,7 @@ class Pager:
         page = self._page({**self._terms, "from": "latest"}, lambda: retries.append(None))
         self._discarded = page.discarded
         if not retries:
-            self._slot, self._first = page.next, page
+            self._slot, self._first, self._tail = page.next, page, page.tail
             return
         # The log may have grown while the gateway was away, so this goes back to the call's time.
         slots = [page.next, *(it.slot for it in page.entries)]
@@ -97,8 +100,12 @@ class Pager:
         self._slot = min(before.retrieved, *slots)
 
     def _advance(self, **more: str) -> _Page:
-        page = self._page({"from": self._slot, **self._terms, "discarded": self._discarded, **more})
-        self._slot, self._discarded = page.next, page.discarded
+        held = {"discarded": self._discarded, "tail": self._tail}
+        page = self._page({"from": self._slot, **self._terms, **held, **more})
+        self._slot, self._tail = page.next, page.tail
+        # A gateway that has refuted nothing names no slot, and the next page may be another's.
+        if page.discarded is not None:
+            self._discarded = page.discarded
         return page
 
     def _proven_end(self) -> int:
@@ -128,6 +135,7 @@ def _page(answer: Any) -> _Page:
         answer["next"],
         answer["retrieved"],
         answer.get("discarded"),
+        answer.get("tail"),
         answer.get("no_view_keys", False),
     )
 

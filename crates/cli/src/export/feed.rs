@@ -3,14 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Landmark, Select};
-use tidelog_core::{Digest, Slot};
+use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Landmark, Select, Stretch};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::table::Rows;
-use super::tail;
 use crate::access;
 
 /// A write stops gathering at this size. With the write under way, that bounds the memory.
@@ -35,21 +33,19 @@ struct NextPage {
     page: Entries,
     /// Whether another request has brought it than the one before.
     is_new_request: bool,
-    /// Only a read by topic has these, since no other rests on signers.
-    digests: Vec<(Slot, Digest)>,
-    unsettled: Option<Slot>,
+    stretch: Stretch,
 }
 
 impl Feed {
     /// Starts a read that must continue the log of `landmark`.
     pub fn new(client: &Client, select: Select, landmark: Option<Landmark>) -> Self {
-        let (rows, is_by_topic) = (Rows::none(select.from, client), select.topic.is_some());
+        let rows = Rows::none(select.from, client);
         let mut forks = client.fork_watch(landmark, select.follow);
-        let mut reader = client.entries(select).needing_view_keys();
+        let mut reader = client.entries(select).needing_view_keys().keeping_tails();
         let (sender, pages) = mpsc::channel(1);
         let _reader = JoinSet::from_iter([async move {
             while let Ok(room) = sender.reserve().await {
-                room.send(next_page(&mut reader, &mut forks, is_by_topic).await);
+                room.send(next_page(&mut reader, &mut forks).await);
             }
         }]);
         let client = client.clone();
@@ -67,13 +63,13 @@ impl Feed {
             Error::Misled(_) => error.into(),
             _ => access::with_remedy(error),
         })?;
-        let Some(NextPage { page, is_new_request, digests, unsettled }) = next else {
+        let Some(NextPage { page, is_new_request, stretch }) = next else {
             self.ended = true;
             return Ok(());
         };
         self.bytes +=
             page.entries.iter().map(|it| size_of_val(it) + it.transaction.len()).sum::<usize>();
-        self.rows.seen.add(&page, digests, unsettled);
+        self.rows.seen.add(stretch);
         self.rows.entries.extend(page.entries);
         self.rows.parties.pass_over(&self.client, &page.unreadable);
         (self.rows.next, self.rows.landmark) = (page.next, page.landmark.or(self.rows.landmark));
@@ -93,16 +89,14 @@ impl Feed {
 async fn next_page(
     reader: &mut EntryReader,
     forks: &mut ForkWatch,
-    is_by_topic: bool,
 ) -> Result<Option<NextPage>, Error> {
-    let page = loop {
-        match timeout(FORK_CHECK, reader.next()).await {
-            Ok(Some(page)) => break page?,
+    let (stretch, page) = loop {
+        match timeout(FORK_CHECK, reader.peek()).await {
+            Ok(Some(page)) => break page.map(|it| (it.stretch(), it.take()))?,
             Ok(None) => return Ok(None),
             Err(_) => forks.check().await?,
         }
     };
     let is_new_request = forks.admit(&page).await?;
-    let digests = if is_by_topic { tail::digests(&page.entries) } else { Vec::new() };
-    Ok(Some(NextPage { page, is_new_request, digests, unsettled: reader.first_unsettled() }))
+    Ok(Some(NextPage { page, is_new_request, stretch }))
 }

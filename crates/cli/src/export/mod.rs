@@ -12,6 +12,7 @@ mod feed;
 mod flaws;
 mod frozen;
 mod hosts;
+mod memory;
 mod names;
 mod parties;
 mod position;
@@ -268,8 +269,8 @@ impl Export<'_> {
             }
             // If another exporter is only a little ahead, reading on is cheaper than starting anew,
             // which before the start of signing has to look back for earlier copies of payments.
-            let is_near = rows.next <= written.next
-                && rows.seen.covers(written.resume)
+            let is_near = rows.next <= written.compared_at
+                && rows.seen.slots().start <= written.resume
                 && written.resume < rows.next.plus(Validity::LONGEST.into());
             feed.rows.seen.forget_before(written.resume);
             if !is_near {

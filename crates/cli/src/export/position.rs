@@ -4,14 +4,13 @@ use std::fmt;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tidelog_client::Landmark;
+use tidelog_client::{Landmark, Tail};
 use tidelog_core::Slot;
 use tokio_postgres::types::{FromSql, ToSql, Type};
 use tokio_postgres::{GenericClient, Row, Transaction};
 
 use super::names::Names;
 use super::parties::Parties;
-use super::tail::Tail;
 
 /// That of the tables' columns. `setup.rs` lists what each has added.
 pub const VERSION: i32 = 7;
@@ -109,9 +108,8 @@ impl Position {
             evidence.map(serde_json::from_str).transpose()?.unwrap_or_default();
         let parties = |column| read_if::<Vec<String>>(version >= 7, row, column);
         let (next, held) = (slot("next_slot")?, parties("parties")?);
-        // The tail's digest is of the rows up to the next slot, as those parties' keys open them.
-        // The owner can change both, and so can an earlier release, which knows of no tail.
-        evidence.unsettled = evidence.unsettled.filter(|it| it.until == next && held.is_some());
+        // The position may have been moved, and no row rests on a tail that lies wholly beyond it.
+        evidence.unsettled = evidence.unsettled.filter(|it| it.from < next);
         let [held, left_out] =
             [held, parties("parties_left_out")?].map(|it| it.into_iter().flatten().collect());
         Ok(Self {
@@ -130,6 +128,11 @@ impl Position {
     /// Where an exporter's read must begin: at the [tail](super::tail), or else at the next slot.
     pub fn resume(&self) -> Slot {
         self.evidence.unsettled.map_or(self.next, |it| it.from)
+    }
+
+    /// How far that read must get before anything is written.
+    pub fn compared_at(&self) -> Slot {
+        self.evidence.unsettled.map_or(self.next, |it| it.until.max(self.next))
     }
 
     /// Why nothing may be written behind this position, with the remedy.

@@ -10,10 +10,10 @@
 //! server, the tables, and the catalogue's row of each guard. So it also stops matching when a
 //! table is replaced, or when a guard has been off for even a moment.
 //!
-//! It says nothing of where rows are stored. So it holds through crashes, failovers, copies of the
+//! It does not rest on where rows are stored. So it holds through crashes, failovers, copies of the
 //! server's files, `VACUUM FULL` and `pg_repack`.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::Result;
 use tokio_postgres::Transaction;
@@ -54,6 +54,11 @@ pub struct Catalogue {
     /// The server, the position's name, and the two tables with their guards.
     head: String,
     partitions: Vec<Partition>,
+    /// How many of the owner's triggers for `INSERT` each table of rows has. Those that call an
+    /// extension's function are a tool's, such as `pg_repack`.
+    pub inserts: BTreeMap<u32, i64>,
+    /// The file of each, unless it is partitioned.
+    pub files: BTreeMap<u32, u32>,
     /// The owner's enabled triggers, which a restore must bring back.
     pub triggers: Vec<String>,
 }
@@ -91,14 +96,28 @@ impl Catalogue {
                      WHERE tgrelid = ANY(ARRAY(SELECT id FROM tables))
                      AND NOT tgisinternal AND tgenabled <> 'D'
                      AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}') ORDER BY 1),
-                 $1::regclass::oid, $2::regclass::oid
+                 $1::regclass::oid, $2::regclass::oid,
+                 ARRAY(SELECT id FROM tables WHERE depth > 0 ORDER BY id),
+                 ARRAY(SELECT (SELECT count(*) FROM pg_trigger WHERE tgrelid = id AND tgtype & 4 <> 0
+                         AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}')
+                         AND NOT EXISTS (SELECT FROM pg_constraint
+                             WHERE oid = tgconstraint AND contype <> 't')
+                         AND NOT EXISTS (SELECT FROM pg_depend
+                             WHERE classid = 'pg_proc'::regclass AND objid = tgfoid AND deptype = 'e'))
+                     FROM tables WHERE depth > 0 ORDER BY id),
+                 ARRAY(SELECT coalesce((SELECT relfilenode FROM pg_class WHERE oid = id), 0)
+                     FROM tables WHERE depth > 0 ORDER BY id)
              FROM ({PLACE}) AS position"
         );
         let tables = [(&names.position as _, Type::TEXT), (&names.rows as _, Type::TEXT)];
         let row = transaction.query_typed_one(&select, &tables).await?;
         let (ids, guards): (Vec<u32>, Vec<String>) = (row.try_get(1)?, row.try_get(2)?);
         let partitions = ids.into_iter().zip(guards).map(|(id, guards)| Partition { id, guards });
+        let (tables, inserts, files): (Vec<u32>, Vec<i64>, Vec<u32>) =
+            (row.try_get(6)?, row.try_get(7)?, row.try_get(8)?);
         Ok(Self {
+            inserts: tables.iter().copied().zip(inserts).collect(),
+            files: tables.into_iter().zip(files).filter(|it| it.1 != 0).collect(),
             position: row.try_get(4)?,
             rows: row.try_get(5)?,
             head: row.try_get(0)?,
@@ -112,7 +131,12 @@ impl Catalogue {
         [self.rows].into_iter().chain(self.partitions.iter().map(|it| it.id)).collect()
     }
 
-    /// The seal of the tables as they are now.
+    /// What follows the two tables in `seal`, if it is theirs.
+    pub fn rest_of<'a>(&self, seal: &'a str) -> Option<&'a str> {
+        seal.strip_prefix(&self.head)
+    }
+
+    /// The seal of the tables as they are now, without its [memory](super::memory).
     pub fn seal(&self) -> String {
         self.partitions.iter().fold(self.head.clone(), |seal, it| seal + " " + &it.word())
     }
@@ -156,14 +180,18 @@ impl Catalogue {
 
     /// The partitions that `seal` does not name, unless it is broken whatever those hold.
     fn partitions_beyond(&self, seal: &str) -> Option<Vec<u32>> {
-        let sealed = HashSet::<&str>::from_iter(seal.strip_prefix(&self.head)?.split_whitespace());
+        let sealed = HashSet::<&str>::from_iter(self.rest_of(seal)?.split_whitespace());
         let new = self.partitions.iter().filter(|it| !sealed.contains(&*it.word()));
         new.map(|it| (!it.guards.is_empty()).then_some(it.id)).collect()
     }
 
     /// Stores the seal and the triggers in the position. The transaction must [`PASS_GUARDS`].
-    pub async fn store(&self, transaction: &Transaction<'_>, names: &Names) -> Result<()> {
-        let seal = self.seal();
+    pub async fn store(
+        &self,
+        transaction: &Transaction<'_>,
+        names: &Names,
+        seal: &str,
+    ) -> Result<()> {
         let values = [(&seal as _, Type::TEXT), (&self.triggers as _, Type::TEXT_ARRAY)];
         position::update(transaction, names, "seal, triggers", &values).await
     }
@@ -278,6 +306,8 @@ mod tests {
             partitions: Vec::from_iter(
                 partitions.iter().map(|&(id, guards)| Partition { id, guards: guards.into() }),
             ),
+            inserts: BTreeMap::new(),
+            files: BTreeMap::new(),
             triggers: Vec::new(),
         };
         let sealed = catalogue(&[(22, "33.740")]);

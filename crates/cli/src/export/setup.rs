@@ -16,6 +16,7 @@ use tokio_postgres::types::Type;
 
 use super::database::{self, Database, state_of};
 use super::flaws::{Flaw, require_firing_role};
+use super::memory::Memory;
 use super::names::Names;
 use super::position::{Evidence, Position, Refuted, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
@@ -125,7 +126,8 @@ impl Target {
         if let Some(flaw) = Flaw::find(&transaction, &catalogue, &self.table).await? {
             bail!(flaw.refusal);
         }
-        catalogue.store(&transaction, &self.table).await?;
+        let seal = Memory::new(&transaction, &catalogue).await?.seal(&catalogue)?;
+        catalogue.store(&transaction, &self.table, &seal).await?;
         transaction.commit().await?;
         let triggers = list(&catalogue.triggers);
         Ok(format!(
@@ -182,9 +184,11 @@ impl Adopt {
             bail!(refusal);
         }
         // Repeated later with the same slot, the command would have deleted rows booked again.
+        let seal = found.seal.as_deref();
         ensure!(
             found.version < VERSION
-                || !catalogue.upholds(transaction, found.seal.as_deref()).await?,
+                || !catalogue.upholds(transaction, seal).await?
+                || Memory::review(transaction, &catalogue, seal, names).await?.1.is_some(),
             "the table {rows} is sealed, and its export goes on from slot {}\n\
              remedy: none is needed. To move the position, first run: UPDATE {position} SET seal = NULL",
             found.next
@@ -231,7 +235,7 @@ impl Adopt {
         }
 
         add_columns(transaction, names, found.version).await?;
-        let unsettled = found.evidence.unsettled.filter(|it| it.until == next);
+        let unsettled = found.evidence.unsettled.filter(|it| it.from < next);
         Ok((next, Evidence { unsettled, refuted_from: None, ..found.evidence }))
     }
 }

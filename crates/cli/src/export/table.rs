@@ -5,7 +5,7 @@
 //! only the rows from there on, and moves it. So a write may be repeated, or be made by another exporter too.
 
 use anyhow::{Result, bail, ensure};
-use tidelog_client::{Entry, Landmark};
+use tidelog_client::{Entry, Landmark, Seen};
 use tidelog_core::{Digest, Slot};
 use tidelog_verdict::lines::printable;
 use tokio_postgres::types::Type;
@@ -14,11 +14,12 @@ use tokio_postgres::{Client, Transaction};
 use super::copy::{COLUMN_NAMES, COLUMNS, copy};
 use super::flaws::{Flaw, require_firing_role, require_rows};
 use super::frozen::{Copiers, LIFT_LIMIT, LIMIT_WAIT, is_lock_timeout};
+use super::memory::Memory;
 use super::names::Names;
 use super::parties::Parties;
 use super::position::{self, Evidence, Position, Refuted, VERSION, require_tables};
 use super::seal::{self, Catalogue, PASS_GUARDS};
-use super::tail::{Seen, Verdict};
+use super::tail::Verdict;
 
 /// What a table is a copy of.
 pub struct Source {
@@ -55,6 +56,8 @@ pub struct Written {
     pub next: Slot,
     /// See [`Position::resume`].
     pub resume: Slot,
+    /// See [`Position::compared_at`].
+    pub compared_at: Slot,
     pub landmark: Option<Landmark>,
     pub rows: u64,
 }
@@ -142,14 +145,15 @@ impl Table<'_> {
         let catalogue = self.lock(&transaction, !new.is_empty()).await?;
         let seal = position.seal.as_deref();
         // These share a round trip. The first failure makes the later ones fail too, so it is told.
-        let (flaw, is_sealed, role) = tokio::join!(
+        let (flaw, is_sealed, memory, role) = tokio::join!(
             biased;
             Flaw::find(&transaction, &catalogue, self.names),
             catalogue.upholds(&transaction, seal),
+            Memory::review(&transaction, &catalogue, seal, self.names),
             require_firing_role(&transaction)
         );
-        let (flaw, is_sealed, ()) = (flaw?, is_sealed?, role?);
-        match flaw {
+        let (flaw, is_sealed, (memory, loss), ()) = (flaw?, is_sealed?, memory?, role?);
+        match flaw.or(loss.filter(|_| is_sealed)) {
             Some(Flaw { breaks_seal: true, refusal }) => {
                 seal::clear(&transaction, self.names).await?;
                 transaction.commit().await?;
@@ -161,24 +165,33 @@ impl Table<'_> {
             None => {}
         }
         // A write that is undone leaves a new partition no longer empty, so this is committed first.
-        if seal != Some(&catalogue.seal())
-            || position.triggers.as_ref() != Some(&catalogue.triggers)
-        {
+        let present = memory.seal(&catalogue)?;
+        if seal != Some(&present) || position.triggers.as_ref() != Some(&catalogue.triggers) {
             if !catalogue.guard_new_partitions(&transaction, self.names, seal).await? {
-                catalogue.store(&transaction, self.names).await?;
+                catalogue.store(&transaction, self.names, &present).await?;
             }
             transaction.commit().await?;
             return Ok(None);
         }
+        let (compared_at, landmark) = (position.compared_at(), evidence.landmark);
         let parties = position.parties.joined(&rows.parties, self.names)?;
-        let has_read_tail = rows.seen.covers(resume) && next <= rows.next;
-        if has_read_tail
-            && evidence.unsettled.is_some_and(|it| it.digest != rows.seen.digest(resume..next))
-        {
+        let unchanged = Written { next, resume, compared_at, landmark, rows: 0 };
+        if rows.seen.slots().start > resume || rows.next < compared_at {
+            return Ok(Some(unchanged));
+        }
+        if evidence.unsettled.is_some_and(|it| it.digest != rows.seen.digest(it.from..it.until)) {
             return self.stop(transaction, evidence, resume).await;
         }
-        if !(has_read_tail && (rows.from..rows.next).contains(&next)) {
-            return Ok(Some(Written { next, resume, landmark: evidence.landmark, rows: 0 }));
+        if !(rows.from..rows.next).contains(&next) {
+            if compared_at == next {
+                return Ok(Some(unchanged));
+            }
+            // The position was moved back into the tail, whose rest has to be read again.
+            let unsettled = rows.seen.tail(resume..next);
+            Evidence { unsettled, ..evidence }.store(&transaction, self.names).await?;
+            transaction.commit().await?;
+            let resume = unsettled.map_or(next, |it| it.from);
+            return Ok(Some(Written { resume, compared_at: next, ..unchanged }));
         }
         let sent = new.len() as u64;
         if sent > 0 && copy(&transaction, &self.names.rows, new, on_progress).await? != sent {
@@ -195,15 +208,19 @@ impl Table<'_> {
             (&left_out as _, Type::TEXT_ARRAY),
         ];
         let columns = "next_slot, landmark, parties, parties_left_out";
-        let (update, role) = tokio::join!(
+        let (update, memory, role) = tokio::join!(
             biased;
             position::update(&transaction, self.names, columns, &values),
+            async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } },
             require_firing_role(&transaction)
         );
-        update.and(role)?;
+        let ((), extended, ()) = (update?, memory?.seal(&catalogue)?, role?);
+        if extended != present {
+            catalogue.store(&transaction, self.names, &extended).await?;
+        }
         transaction.commit().await?;
         let resume = unsettled.map_or(rows.next, |it| it.from);
-        Ok(Some(Written { next: rows.next, resume, landmark, rows: sent }))
+        Ok(Some(Written { next: rows.next, resume, compared_at: rows.next, landmark, rows: sent }))
     }
 
     /// Commits that the rows are refuted from `slot` on, and fails.

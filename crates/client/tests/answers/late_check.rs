@@ -81,6 +81,22 @@ async fn a_page_that_is_refuted_before_it_is_taken_is_read_again() {
 }
 
 #[tokio::test]
+async fn any_read_behind_a_refuted_slot_is_told_unless_it_continues_no_other() {
+    let (client, gate) = misled_client(1);
+    let (topic, end) = (Some(TOPIC.into()), Some(time_of(3)));
+    client
+        .entries(Select { topic, until: end, ..Select::default() })
+        .next()
+        .await
+        .unwrap()
+        .unwrap();
+    gate.send_replace(true);
+    until(|| client.last_refuted().is_some()).await;
+    assert!(matches!(reader(&client, 4, false).next().await, Some(Err(Error::Misled(Slot(2))))));
+    assert!(reader(&client, 3, false).afresh().next().await.unwrap().is_ok());
+}
+
+#[tokio::test]
 async fn liars_cannot_end_the_late_check_by_making_the_read_fall_back() {
     let (log, lying) = false_slot_2();
     // They attest up to the lie, and then say nothing.

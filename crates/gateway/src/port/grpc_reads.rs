@@ -52,6 +52,7 @@ pub async fn read(
         payer,
         start,
         discarded,
+        tail,
     } = only_message(permit.messages(body)).await?;
     let topic = (!topic.is_empty()).then(|| topic.into());
     let time = |name, text: String| (!text.is_empty()).then(|| time(name, &text)).transpose();
@@ -71,7 +72,8 @@ pub async fn read(
     };
     let wanted = shared.reads.locate(wanted, start).await?;
     // An application that stops reading then holds up no connection but this read's own.
-    let cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;
+    let mut cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;
+    shared.reads.compare(&mut cursor, &tail).await?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
     let read = Read {
         cursor,
@@ -172,7 +174,7 @@ impl Read {
     }
 
     fn convert(&mut self, page: Page) -> api::Page {
-        let Page { entries, unreadable, next, retrieved, current, .. } = page;
+        let Page { entries, unreadable, next, retrieved, current, tail, .. } = page;
         self.remaining = self.remaining.saturating_sub((entries.len() + unreadable.len()) as u64);
         self.shared.metrics.entries_read.inc_by(entries.len() as u64);
         let entries = reads::with_times(&entries).map(|(entry, time)| {
@@ -207,6 +209,7 @@ impl Read {
             next_index: next.index,
             retrieved: retrieved.0,
             current,
+            tail: tail.unwrap_or_default(),
         }
     }
 }

@@ -65,6 +65,8 @@ pub struct Entries {
     current: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     discarded: Option<Slot>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tail: Option<String>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     no_view_keys: bool,
 }
@@ -88,6 +90,7 @@ pub async fn read(
             "payer",
             "wait",
             "discarded",
+            "tail",
         ],
     )?;
     let limit = query.one("limit")?.unwrap_or(DEFAULT_LIMIT).max(1);
@@ -118,7 +121,8 @@ pub async fn read(
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
     let cursor = shared.reads.resume(wanted, limit)?;
     let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
-    let Page { entries, unreadable, next, retrieved, current, discarded } = loop {
+    shared.reads.compare(&mut cursor, &query.one::<String>("tail")?.unwrap_or_default()).await?;
+    let Page { entries, unreadable, next, retrieved, current, discarded, tail } = loop {
         cursor.fill(limit, must_be_current, wait_until).await?;
         if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
         if let Some(page) = cursor.page(limit)? {
@@ -159,6 +163,7 @@ pub async fn read(
         retrieved,
         current,
         discarded,
+        tail,
         no_view_keys,
     }))
 }

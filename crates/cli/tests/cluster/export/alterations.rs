@@ -23,6 +23,7 @@ const HARMLESS: &[&str] = &[
     "ALTER TABLE @ SET UNLOGGED; ALTER TABLE @ SET LOGGED",
     "ALTER TABLE @ DISABLE TRIGGER book; ALTER TABLE @ ENABLE ALWAYS TRIGGER book",
     "CREATE TRIGGER t BEFORE DELETE ON @ EXECUTE FUNCTION skip(); ALTER TABLE @ DISABLE TRIGGER t",
+    "ALTER TRIGGER book ON @ RENAME TO renamed",
     "CREATE TABLE @_parent (); ALTER TABLE @ INHERIT @_parent",
     "CREATE RULE r AS ON DELETE TO @ DO INSTEAD NOTHING",
     "ALTER ROLE @ SET session_replication_role = local; ALTER ROLE @ SET timezone = 'Asia/Tokyo'",
@@ -46,8 +47,10 @@ const REFUSED: &[(&str, &str, &str)] = &[
         "CREATE TRIGGER t BEFORE INSERT ON @ FOR EACH ROW WHEN (NEW.data = 'third')
              EXECUTE FUNCTION skip(); GRANT SELECT ON @ TO @",
         "a trigger has let only",
-        "DROP TRIGGER t ON @",
+        "DROP TRIGGER t ON @;
+         CREATE TRIGGER t BEFORE INSERT ON @ FOR EACH ROW WHEN (false) EXECUTE FUNCTION skip()",
     ),
+    ("DROP TRIGGER book ON @", "has been dropped", BOOK),
     (
         "CREATE TRIGGER t BEFORE UPDATE ON @_position FOR EACH ROW EXECUTE FUNCTION skip()",
         "has not stored",
@@ -259,33 +262,58 @@ fn a_trigger_may_file_rows_in_a_child_table_that_is_sealed_but_not_in_one_that_i
     assert_rows(&postgres, "child", &expected(&cluster, 0, None).rows);
 }
 
-/// Whether a run of the exporter exits 0.
-fn goes_on(cluster: &Cluster, postgres: &Postgres) -> bool {
-    let mut command = cluster.command(&["export", "--database", &postgres.address()]);
-    command.output().unwrap().status.success()
-}
-
 #[test]
-#[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn no_row_is_written_while_a_trigger_is_dropped() {
     let (cluster, postgres) = partitioned();
+    let mut exporter = super::restores::follower(&cluster, &postgres);
     postgres.query("DROP TRIGGER book ON tidelog");
     cluster.submit(0, "first");
-    assert!(!goes_on(&cluster, &postgres), "known issue: the payment is never booked");
+    until("it has noticed", || exporter.logged().contains("has been dropped"));
+    postgres.query(&BOOK.replace('@', "tidelog"));
+    until("it is booked", || {
+        exporter.assert_running();
+        booked(&postgres, "tidelog") == "first"
+    });
+    drop(exporter);
+
+    postgres.query("DROP TRIGGER book ON tidelog");
+    assert!(refusal(&cluster, &postgres, &[]).contains("--without-trigger"));
+    let next = postgres.next_slot("tidelog").unwrap();
+    adopt(&cluster, &postgres, next, &[]).unwrap_err();
+    adopt(&cluster, &postgres, next, &["--without-trigger=book"]).unwrap();
+    export(&cluster, &postgres, &[]);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn a_table_that_a_crash_has_emptied_while_it_was_unlogged_stops_the_export() {
     let (cluster, mut postgres) = partitioned();
     cluster.submit(0, "first");
+    // The second crash is of one session, which leaves the server's first process running.
+    for is_of_server in [true, false] {
+        export(&cluster, &postgres, &[]);
+        postgres.query("ALTER TABLE part SET UNLOGGED");
+        if is_of_server {
+            postgres.kill();
+            postgres.start();
+        } else {
+            postgres.crash_a_session();
+        }
+        postgres.query("ALTER TABLE part SET LOGGED");
+        assert_eq!(postgres.query("SELECT count(*) FROM tidelog"), "0");
+        assert!(refusal(&cluster, &postgres, &[]).contains("has become empty"));
+        assert!(refusal(&cluster, &postgres, &[]).contains(ADOPT));
+        adopt(&cluster, &postgres, 0, &[]).unwrap();
+    }
     export(&cluster, &postgres, &[]);
-    postgres.query("ALTER TABLE part SET UNLOGGED");
+    assert_rows(&postgres, "tidelog", &expected(&cluster, 0, None).rows);
+
+    // The owner's own emptying is no loss, and a later crash does not make it one.
+    postgres.query("TRUNCATE tidelog");
+    export(&cluster, &postgres, &[]);
+    postgres.query("VACUUM FULL part");
     postgres.kill();
     postgres.start();
-    postgres.query("ALTER TABLE part SET LOGGED");
-    assert_eq!(postgres.query("SELECT count(*) FROM tidelog"), "0");
-    assert!(!goes_on(&cluster, &postgres), "known issue: it goes on behind the lost row");
+    export(&cluster, &postgres, &[]);
 }

@@ -90,6 +90,20 @@ impl Postgres {
         }
     }
 
+    /// SIGKILL for one session, upon which the server ends the others and recovers by itself.
+    pub fn crash_a_session(&self) {
+        let _session = self.silent_session("SELECT pg_sleep(1000)");
+        let sleeper = "SELECT pid FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        until("it sleeps", || !self.query(sleeper).is_empty());
+        let id = self.query(sleeper).parse().unwrap();
+        kill_process(Pid::from_raw(id).unwrap(), Signal::KILL).unwrap();
+        until("it has recovered", || {
+            let log = fs::read_to_string(self.path("log")).unwrap();
+            let (_, after) = log.split_once(&format!("(PID {id})")).unwrap_or_default();
+            after.contains("ready to accept") && self.psql("SELECT").status.success()
+        });
+    }
+
     /// The result of statements that must succeed: a line for each row, with `|` between columns.
     pub fn query(&self, sql: &str) -> String {
         let Output { status, stdout, stderr } = self.psql(sql);

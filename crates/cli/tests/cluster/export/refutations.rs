@@ -168,18 +168,24 @@ fn however_the_position_is_moved_back_into_the_tail_or_before_it_the_export_goes
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
-fn a_false_row_is_found_after_the_tables_were_adopted_at_another_slot() {
-    let (plot, postgres, _) = plot(&[("bravo", "1000")]);
-    let cluster = &plot.cluster;
-    let later = Writer::new(cluster, 1).extend(&[payment("other", "carol", "2")]);
+fn a_false_row_is_found_wherever_the_position_has_been_moved_since() {
+    let (plot, postgres, slot) = plot(&[("bravo", "1000")]);
+    let (cluster, mut other) = (&plot.cluster, Writer::new(&plot.cluster, 1));
+    let within = other.extend(&[payment("within", "carol", "2")]);
     export(cluster, &postgres, MISLED);
-    postgres.query("UPDATE tidelog_position SET seal = NULL");
-    adopt(cluster, &postgres, later.0, &[]).unwrap();
+    let beyond = other.extend(&[payment("beyond", "carol", "2")]).next();
+    // The liars go on for a while, so each of these exports finds the same rows.
+    for next in [beyond, within] {
+        postgres.query("UPDATE tidelog_position SET parties = NULL, parties_left_out = NULL");
+        adopt(cluster, &postgres, next.0, &[]).unwrap();
+        export(cluster, &postgres, MISLED);
+    }
+    for next in [postgres.next_slot("tidelog").unwrap() + 1, within.0] {
+        postgres.query("UPDATE tidelog_position SET seal = NULL");
+        adopt(cluster, &postgres, next, &[]).unwrap();
+    }
     plot.stop_lying();
     plot.hold_honest_mirror(false);
-    let mut again = cluster.command(&["export", "--database", &postgres.address()]);
-    let goes_on = again.args(BRAVO).output().unwrap().status.success();
-    assert!(!goes_on, "known issue: it goes on behind a false row");
+    assert_stopped_until_discarded(&plot, &postgres, slot);
 }

@@ -418,7 +418,6 @@ fn old_tables_without_their_keys_are_adopted_only_once_the_operator_has_checked_
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn books_that_are_restored_alone_stop_the_export() {
     let (cluster, postgres) = bank();
@@ -426,7 +425,28 @@ fn books_that_are_restored_alone_stop_the_export() {
     cluster.submit(0, "pay alice");
     export(&cluster, &postgres, &[]);
     assert_eq!(postgres.query("TABLE wallet"), "1");
+    postgres.query("VACUUM FULL wallet");
+    postgres.query("ALTER TABLE wallet ALTER payments TYPE bigint");
+    export(&cluster, &postgres, &[]);
     postgres.restore("--clean -t wallet");
+    assert_eq!(postgres.query("TABLE wallet"), "0");
+    assert!(refusal(&cluster, &postgres, &[]).contains("wallet, which your triggers write"));
+    postgres.query("DELETE FROM tidelog");
+    adopt(&cluster, &postgres, 0, &[]).unwrap();
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_whose_rows_are_loaded_again_in_place_stop_the_export() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DELETE FROM wallet");
+    postgres.restore("--data-only -t wallet");
     assert_eq!(postgres.query("TABLE wallet"), "0");
     let again = cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
     assert!(!again.status.success(), "known issue: it goes on beside books that lack a payment");

@@ -285,14 +285,14 @@ async fn the_port_gives_every_answer_that_it_describes_and_describes_each_that_i
         }
     }
 
-    // These take mirrors that lie, which the gateway's own tests of refutations have.
+    // These take mirrors that lie or are late, which the gateway's own tests of refutations have.
     let need_liars = [
         "/components/schemas/Page/properties/discarded",
+        "/components/schemas/Page/properties/tail",
         "/components/schemas/Problem/properties/slot",
         "/components/responses/Misled",
         "/paths/~1v1~1log/get/responses/409",
         "/paths/~1v1~1statements/get/responses/409",
-        "/paths/~1v1~1verify/post/responses/409",
     ];
     assert_eq!(BTreeSet::from_iter(api.unseen("")), need_liars.map(String::from).into());
 }
