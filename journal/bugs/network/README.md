@@ -17,3 +17,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Liars could fill a link with bytes that nobody asked for](unasked-bytes.md)
 - [Slowed sockets kept an uplink's estimate at a tenth of its link](trickles-kept-an-estimate-low.md)
 - [The kernel took a flood far faster than the mesh read it](the-kernel-swallowed-a-flood.md)
+- [A validator went on serving downloads while its firm's payments waited](downloads-did-not-yield-to-a-gateway.md)
+- [A voter took seconds to find that its downlink had fallen](a-fallen-downlink-was-noticed-late.md)

@@ -2,7 +2,7 @@
 //!
 //! Votes wait only for earlier votes, chunks for votes and chunks, and a download until all of those
 //! are paid for. Clients and other programs on the link are not seen at all. They show as a queue, and so as
-//! a lower estimate.
+//! a lower estimate. Downloads yield to them altogether while that queue stands.
 
 use std::fmt;
 use std::time::Duration;
@@ -30,11 +30,15 @@ pub(super) struct Budget {
     pub paused_for: Duration,
     /// When downloads have a turn even so.
     owed_at: Duration,
+    /// Whether they have only those turns, since somebody else is waiting for the link.
+    pub yields: bool,
     /// What has asked for such a turn.
     booked: Rate,
     /// What was sent unasked, and what has come through the link.
     pub unasked: Rate,
     pub delivered: Rate,
+    /// The most that has lately come through it.
+    most_delivered: f64,
     /// The download from or to each peer, and their sum.
     downloads: PerPeer<Rate>,
     all_downloads: f64,
@@ -54,9 +58,11 @@ impl Budget {
             spent_lately: Default::default(),
             paused_for: Duration::ZERO,
             owed_at: Duration::ZERO,
+            yields: false,
             booked: Rate::default(),
             unasked: Rate::default(),
             delivered: Rate::default(),
+            most_delivered: 0.0,
             downloads: PerPeer::default(),
             all_downloads: 0.0,
             peers: 0,
@@ -67,6 +73,8 @@ impl Budget {
         self.booked.tick(seconds);
         self.unasked.tick(seconds);
         let latest = self.delivered.tick(seconds);
+        let remembered = self.most_delivered * (-seconds / CHOKED.1).exp();
+        self.most_delivered = remembered.max(self.delivered.per_second);
         self.downloads.iter_mut().for_each(|(_, download)| _ = download.tick(seconds));
         self.all_downloads = self.downloads.iter().map(|(_, it)| it.per_second).sum();
         self.capacity.learn(seconds, queue, latest, self.delivered.per_second);
@@ -107,6 +115,11 @@ impl Budget {
         self.capacity.rate > OVERRATED * self.delivered.per_second
     }
 
+    /// Whether it has delivered far less since its queue appeared than a moment before.
+    pub fn is_choked(&self) -> bool {
+        self.capacity.delivery_when_full().is_some_and(|it| it < CHOKED.0 * self.most_delivered)
+    }
+
     /// Charges bytes that did not wait for a turn.
     pub fn charge(&mut self, now: Duration, bytes: usize) {
         self.unasked.add(bytes);
@@ -139,7 +152,7 @@ impl Budget {
 
     /// When downloads have their next turn.
     pub fn next_turn(&self) -> Duration {
-        self.paid_until.min(self.owed_at)
+        if self.yields { self.owed_at } else { self.paid_until.min(self.owed_at) }
     }
 
     pub fn turn_bytes(&self) -> usize {

@@ -199,6 +199,17 @@ impl Capacity {
         if seconds_left > 0.0 { before.max(self.rate) } else { self.rate }
     }
 
+    /// Whether the present queue has outlasted what the estimate's fall takes to drain one.
+    pub fn has_standing_queue(&self) -> bool {
+        self.full.as_ref().is_some_and(|it| it.seconds > BRIEF)
+    }
+
+    /// What the link has delivered behind the present queue, once that is more than one tick.
+    pub fn delivery_when_full(&self) -> Option<f64> {
+        let delivery = &self.full.as_ref()?.delivery;
+        (delivery.seconds > 1.5 * TICK.as_secs_f64()).then_some(delivery.mean)
+    }
+
     /// The rate to spend now: the estimate, less what drains the queue.
     pub fn usable(&self) -> f64 {
         self.rate * (1.0 - self.queue.saturating_sub(FULL).div_duration_f64(DRAIN)).max(FLOOR)

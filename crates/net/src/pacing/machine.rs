@@ -439,6 +439,8 @@ impl Pacing {
             tolerated = stall.max(seatless::TOLERATED);
         }
         let (up, down) = (up.saturating_sub(tolerated), down.saturating_sub(tolerated));
+        // A longer route or a busy processor would delay the other direction too.
+        self.up.yields = self.up.capacity.has_standing_queue() && up > 2 * FULL.max(down);
         for (_, path) in self.paths.iter_mut() {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
@@ -459,6 +461,9 @@ impl Pacing {
             queue::combined(up, overflow(Path::overflows), self.up.is_overrated()).max(3 * held_up);
         let down =
             queue::combined(down, overflow(|it| it.heavy_loss_back), self.down.is_overrated());
+        // Only the busy lanes send it chunks, so their losses need not be on half of all paths.
+        let has_collapsed = down > FULL && self.down.is_overrated() && self.down.is_choked();
+        let down = if has_collapsed { down.max(queue::COLLAPSED) } else { down };
         self.up.capacity.needed = HEADROOM * self.up.unasked.per_second;
         self.down.capacity.needed = HEADROOM * self.down.unasked.per_second;
         let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();

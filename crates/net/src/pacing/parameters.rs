@@ -38,6 +38,9 @@ pub const BRIEF: f64 = 0.5;
 pub const RUN: (f64, f64) = (1.5, 6.0);
 /// A link that overflows while its estimate is this many times what it delivers has collapsed.
 pub const OVERRATED: f64 = 3.0;
+/// So has a downlink with a queue that delivers less than this share of the most that it has, as
+/// remembered for so many seconds.
+pub const CHOKED: (f64, f64) = (0.7, 3.0);
 /// The estimate of a full link is this share of what it delivered.
 pub const BACK_OFF: f64 = 0.95;
 /// A queue that stays as it is lowers the estimate to no less than this share of what the link has

@@ -18,6 +18,9 @@ use std::time::Duration;
 
 use super::parameters::{FORGETTING, FULL, LOSS};
 
+/// What a collapse counts as.
+pub(super) const COLLAPSED: Duration = FULL.saturating_mul(12);
+
 /// The one-way delays of one path in one direction.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Delay(Option<Known>);

@@ -37,6 +37,21 @@ fn uploads_take_what_another_program_leaves() {
     assert!((0.5..0.62).contains(&seen.share) && seen.median_queue_ms < 60, "{seen:?}");
 }
 
+/// That is a gateway with a backlog, behind the same link.
+#[test]
+fn uploads_yield_to_a_program_that_keeps_the_queue_full_and_return_after_it() {
+    let mut cluster = Cluster::through(7, Up, 16.0);
+    cluster.watch(Up, 4);
+    cluster.link(Up).flood = ms(80);
+    cluster.watch(Up, 2);
+    let seen = cluster.watch(Up, 10);
+    assert!(seen.share < 0.03, "{seen:?}");
+    cluster.link(Up).flood = ms(0);
+    cluster.watch(Up, 6);
+    let seen = cluster.watch(Up, 3);
+    assert!(seen.share > 0.8, "{seen:?}");
+}
+
 #[test]
 fn readers_that_keep_up_go_first_and_the_others_still_progress() {
     let mut cluster = Cluster::new(7);
