@@ -19,9 +19,9 @@
 //! A read has three outcomes: the value, `None` if it is missing or fails its checksum, and an
 //! error. An error says nothing about the bytes, so nothing is forgotten or overwritten for it.
 //!
-//! Neither memory nor the time to open grows with the log. The crate has no thread, clock or
-//! randomness, and meets the world only through [`Disk`] and [`Archive`], so the simulator runs it
-//! as it is.
+//! Neither memory nor the time to open grows with the log. The crate has no clock or
+//! randomness, starts threads only to wait for a real disk or bucket, and meets the world only
+//! through [`Disk`] and [`Archive`], so the simulator runs it as it is.
 
 mod archive;
 mod archive_copy;

@@ -12,6 +12,7 @@ pub(crate) mod ownership;
 pub(crate) mod packs;
 mod patience;
 pub(crate) mod read_back;
+mod together;
 mod unreadable;
 pub(crate) mod upload;
 
@@ -92,6 +93,11 @@ pub trait Archive: Send + Sync {
     /// Whether its objects come over a link, which the validator's peers may need too.
     fn is_remote(&self) -> bool {
         false
+    }
+
+    /// How many packs are worth putting or reading at once, since a call mostly waits for a round trip.
+    fn calls_at_once(&self) -> usize {
+        1
     }
 
     /// Where a remote one is, for people to read and to tell it from any other.

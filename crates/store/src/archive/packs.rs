@@ -94,6 +94,8 @@ pub(crate) struct Packs {
     pub catalogue: Catalogue,
     files: Files,
     cached: Mutex<Cached>,
+    /// How many packs are put or read back at once. A validator's votes share its link, so it has one.
+    pub(super) at_once: usize,
 }
 
 struct Cached {
@@ -123,13 +125,14 @@ impl Packs {
         settings: &Settings,
         (losses, own_frames): (Arc<Losses>, OwnFrames),
     ) -> Result<Self> {
+        let at_once = if settings.me.is_mirror() { archive.calls_at_once() } else { 1 };
         let ownership = Ownership::new(settings.owner(), files, losses.clone(), own_frames);
         let access = Arc::new(Access::new(archive, ownership, losses.clone()));
         let catalogue = Catalogue::open(files, access.clone(), losses, settings)?;
         let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
         let cached =
             Cached { listings, packs, changes: 0, changed: VecDeque::new(), uploaded: 0 }.into();
-        Ok(Self { access, catalogue, files: files.clone(), cached })
+        Ok(Self { access, catalogue, files: files.clone(), cached, at_once })
     }
 
     /// The value at `slot`. `None` means that the archive answered, and has no good copy but in packs that are

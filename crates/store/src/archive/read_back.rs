@@ -12,6 +12,7 @@ use super::{
     catalogue::Entry,
     name::{PackPath, Section},
     packs::Packs,
+    together::together,
     upload::{ReadBack, Upload},
 };
 use crate::{
@@ -61,43 +62,50 @@ pub(crate) fn scrubbed_bytes(entries: &[Entry]) -> u64 {
 impl Packs {
     /// Returns once the archive has given back each of the values, so that the caller may delete
     /// its own copy. What no sound pack gives back is put first.
-    pub fn secure<T: Serialize>(&self, upload: &Upload<T>) -> Result<()> {
+    pub fn secure<T: Serialize + Sync>(&self, upload: &Upload<T>) -> Result<()> {
         self.secure_in_turns(upload, || ())
     }
 
     /// The same, with a call of `meanwhile` now and then if there are many packs to read.
-    pub fn secure_in_turns<T: Serialize>(
+    pub fn secure_in_turns<T: Serialize + Sync>(
         &self,
         upload: &Upload<T>,
         meanwhile: impl Fn(),
     ) -> Result<()> {
         let Upload { section, values, leaf, .. } = *upload;
         let mut lacking = BTreeSet::from_iter(values.keys().copied());
-        let mut reads = 0;
-        for entry in self.entries_around(section, &lacking) {
-            // A copy counts only if its entry would show its loss.
-            let is_exact = entry.is_exact();
-            let is_listed = |slot: &Slot| {
-                leaf(&values[slot]).map_or(is_exact, |leaf| entry.leaves.contains(&leaf))
+        let (mut entries, mut reads) = (self.entries_around(section, &lacking).into_iter(), 0);
+        loop {
+            let with_listed = |entry: Entry| {
+                // A copy counts only if its entry would show its loss.
+                let is_exact = entry.is_exact();
+                let is_listed = |slot: &Slot| {
+                    leaf(&values[slot]).map_or(is_exact, |leaf| entry.leaves.contains(&leaf))
+                };
+                let listed = entry.slots.iter().filter(|it| lacking.contains(it));
+                let listed = BTreeSet::from_iter(listed.filter(is_listed));
+                (!listed.is_empty()).then_some((entry, listed))
             };
-            let listed = entry.slots.iter().filter(|it| lacking.contains(it));
-            let listed = BTreeSet::from_iter(listed.filter(is_listed));
-            if listed.is_empty() {
-                continue;
+            let next = Vec::from_iter(entries.by_ref().filter_map(with_listed).take(self.at_once));
+            if next.is_empty() {
+                break;
             }
-            let frames = match self.read_back(&entry) {
-                Err(_) if self.access.fails_alone(&entry.path.to_string()) => None,
-                outcome => outcome?,
-            };
-            for frame in frames.unwrap_or_default() {
-                let slot = frame.value().filter(|slot| listed.contains(slot));
-                if let Some(slot) = slot.filter(|slot| frame.holds(&(slot, &values[slot]))) {
-                    lacking.remove(&slot);
+            let outcomes = together(&next, |(entry, _)| self.read_back(entry));
+            for ((entry, listed), outcome) in next.iter().zip(outcomes) {
+                let frames = match outcome {
+                    Err(_) if self.access.fails_alone(&entry.path.to_string()) => None,
+                    outcome => outcome?,
+                };
+                for frame in frames.unwrap_or_default() {
+                    let slot = frame.value().filter(|slot| listed.contains(slot));
+                    if let Some(slot) = slot.filter(|slot| frame.holds(&(slot, &values[slot]))) {
+                        lacking.remove(&slot);
+                    }
                 }
-            }
-            reads += 1;
-            if reads % PACKS_AT_ONCE == 0 {
-                meanwhile();
+                reads += 1;
+                if reads % PACKS_AT_ONCE == 0 {
+                    meanwhile();
+                }
             }
         }
         self.put_some(upload, |slot| lacking.contains(slot), ReadBack::All)

@@ -15,6 +15,7 @@ use super::{
     catalogue::{Entry, SlotSet},
     name::{FOLDER_SLOTS, PackName, PackPath, Section},
     packs::{Listing, Packs, packs_among},
+    together::together,
 };
 use crate::{Result, format::Draft};
 
@@ -45,6 +46,26 @@ impl<'a, T> Upload<'a, T> {
     }
 }
 
+impl<'a, T: Serialize> Upload<'a, T> {
+    /// The values whose slots are `wanted`, cut into packs. None is empty.
+    fn packs(&self, wanted: impl Fn(&Slot) -> bool) -> Vec<Vec<(&'a Slot, &'a T)>> {
+        let mut values = self.values.iter().filter(|(slot, _)| wanted(slot)).peekable();
+        let mut packs = Vec::new();
+        while let Some(first) = values.next() {
+            let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
+            let folder_end = Slot((first.0.0 / FOLDER_SLOTS + 1) * FOLDER_SLOTS);
+            let later_cuts = self.cuts.iter().filter(|cut| *cut > first.0);
+            let end = later_cuts.fold(folder_end, |end, cut| end.min(*cut));
+            while let Some(next) = values.next_if(|next| size < PACK_BYTES && *next.0 < end) {
+                size += Draft::size_of(&next);
+                pack.push(next);
+            }
+            packs.push(pack);
+        }
+        packs
+    }
+}
+
 /// Which packs are read back as soon as they are put.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum ReadBack {
@@ -55,38 +76,32 @@ pub(super) enum ReadBack {
 impl Packs {
     /// Makes the values durable, and has the archive's catalogue list them. The disk's does so once
     /// it is [saved](super::catalogue::Catalogue::save).
-    pub fn put<T: Serialize>(&self, upload: &Upload<T>) -> Result<()> {
+    pub fn put<T: Serialize + Sync>(&self, upload: &Upload<T>) -> Result<()> {
         self.put_some(upload, |_| true, ReadBack::SecondCopies)
     }
 
     /// The same, for the values whose slots are `wanted`.
-    pub(super) fn put_some<T: Serialize>(
+    pub(super) fn put_some<T: Serialize + Sync>(
         &self,
         upload: &Upload<T>,
         wanted: impl Fn(&Slot) -> bool,
         read_back: ReadBack,
     ) -> Result<()> {
         self.refuse_while_in_the_way(upload)?;
-        let mut values = upload.values.iter().filter(|(slot, _)| wanted(slot)).peekable();
-        let (mut listed, mut entries) = ((String::new(), Listing::new()), Vec::new());
-        while let Some(first) = values.next() {
-            let (mut pack, mut size) = (vec![first], Draft::size_of(&first));
-            let folder_end = Slot((first.0.0 / FOLDER_SLOTS + 1) * FOLDER_SLOTS);
-            let later_cuts = upload.cuts.iter().filter(|cut| *cut > first.0);
-            let end = later_cuts.fold(folder_end, |end, cut| end.min(*cut));
-            while let Some(next) = values.next_if(|next| size < PACK_BYTES && *next.0 < end) {
-                size += Draft::size_of(&next);
-                pack.push(next);
+        let (packs, mut entries) = (upload.packs(wanted), Vec::new());
+        let folder_of = |pack: &[(&Slot, &T)]| upload.section.folder(*pack[0].0);
+        for packs in packs.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+            let folder = folder_of(&packs[0]);
+            let listed = packs_among(&folder, &self.access.list_before_put(&folder)?);
+            // While the catalogue cannot be written, the same packs would be put at every try.
+            self.access.probe_reads();
+            self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
+            for packs in packs.chunks(self.at_once) {
+                for entry in together(packs, |pack| self.put_pack(upload, pack, &listed, read_back))
+                {
+                    entries.push(entry?);
+                }
             }
-            let folder = upload.section.folder(*first.0);
-            if listed.0 != folder {
-                let names = self.access.list_before_put(&folder)?;
-                listed = (folder.clone(), packs_among(&folder, &names));
-                // While the catalogue cannot be written, the same packs would be put at every try.
-                self.access.probe_reads();
-                self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
-            }
-            entries.push(self.put_pack(upload, &pack, &listed.1, read_back)?);
         }
         // An alarm that a reader has raised over one pack must not hold up the catalogue.
         self.access.probe_reads();
@@ -107,7 +122,7 @@ impl Packs {
         unread.or_else(|| self.access.paused_put(is_in_the_way)).map_or(Ok(()), Err)
     }
 
-    fn put_pack<T: Serialize>(
+    fn put_pack<T: Serialize + Sync>(
         &self,
         upload: &Upload<T>,
         pack: &[(&Slot, &T)],

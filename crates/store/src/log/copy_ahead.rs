@@ -19,6 +19,19 @@ use crate::{
 
 /// About the most that one piece of maintenance holds in memory.
 const BYTES_AT_ONCE: u64 = 16_000_000;
+/// The most segments that it copies, each of which takes a put.
+const SEGMENTS_AT_ONCE: usize = 8;
+
+/// The first of some slots, as the archive is to have them.
+#[derive(Default)]
+struct Portion {
+    archived: BTreeMap<Slot, Archived>,
+    /// A pack is read back for each segment that has any of its slots, so one begins at each of these.
+    segment_starts: Vec<Slot>,
+    end: u64,
+    /// Whether they are enough for one step.
+    is_full: bool,
+}
 
 impl WholeLog {
     /// The slot after the last that it has copied ahead, or else zero. It waits for nothing.
@@ -54,9 +67,9 @@ impl WholeLog {
         let doubted = uncopied.first().cloned();
         drop(uncopied);
         let slots = doubted.clone().unwrap_or(newest);
-        let (archived, end, is_full) = self.local_slots(slots.clone())?;
+        let Portion { archived, segment_starts, end, is_full } = self.local_slots(slots.clone())?;
         if !archived.is_empty() {
-            self.put_tagged(&archived, |upload| match doubted {
+            self.put_tagged(&archived, &segment_starts, |upload| match doubted {
                 Some(_) => self.packs.secure(upload),
                 None => self.packs.put(upload),
             })?;
@@ -68,39 +81,41 @@ impl WholeLog {
     /// Copies these `slots` again, as far as the disk has them intact.
     pub(crate) fn copy_again(&self, mut slots: Range<u64>) -> Result<()> {
         while !slots.is_empty() {
-            let (archived, end, is_full) = self.local_slots(slots.clone())?;
-            self.put_tagged(&archived, |it| self.packs.secure(it))?;
+            let Portion { archived, segment_starts, end, is_full } =
+                self.local_slots(slots.clone())?;
+            self.put_tagged(&archived, &segment_starts, |it| self.packs.secure(it))?;
             slots.start = if is_full { end } else { end + 1 };
         }
         Ok(())
     }
 
-    /// The first of `slots` as the archive is to have them, where they end, and whether they are
-    /// enough for one step. They end before one that must first be repaired.
-    fn local_slots(&self, slots: Range<u64>) -> Result<(BTreeMap<Slot, Archived>, u64, bool)> {
-        let (sizes, mut bytes, mut found) = (self.losses.sizes(&self.settings), 0, BTreeMap::new());
-        let mut segment = None;
+    /// The first of `slots`. They end before one that must first be repaired.
+    fn local_slots(&self, slots: Range<u64>) -> Result<Portion> {
+        let (sizes, mut bytes) = (self.losses.sizes(&self.settings), 0);
+        let (mut portion, mut segment) = (Portion::default(), None);
         for slot in slots.clone().map(Slot) {
+            portion.end = slot.0;
             if bytes >= BYTES_AT_ONCE {
-                return Ok((found, slot.0, true));
+                return Ok(Portion { is_full: true, ..portion });
             }
             let location = self.local_row(slot)?.map(|row| row.location);
             if location.is_some_and(|it| !self.is_local(&it)) {
                 continue;
             }
-            // A pack is read back for each segment that has any of its slots, so it gets those of one.
-            let own = location.map(|it| it.segment);
-            if own.is_some_and(|own| *segment.get_or_insert(own) != own) {
-                return Ok((found, slot.0, true));
+            if location.is_some_and(|it| segment.replace(it.segment) != Some(it.segment)) {
+                if portion.segment_starts.len() == SEGMENTS_AT_ONCE {
+                    return Ok(Portion { is_full: true, ..portion });
+                }
+                portion.segment_starts.push(slot);
             }
             let entry = location.map(|it| it.read::<LogEntry>(&self.files, FOLDER)).transpose()?;
             let Some(entry) = entry.flatten().filter(|it| it.leaf.slot == slot) else {
-                return self.read(slot).map(|_| (found, slot.0, false));
+                return self.read(slot).map(|_| portion);
             };
             bytes += location.map_or(0, |it| u64::from(it.size));
-            found.insert(slot, Archived::of(entry, self.settings.me, true, &sizes));
+            portion.archived.insert(slot, Archived::of(entry, self.settings.me, true, &sizes));
         }
-        Ok((found, slots.end.max(slots.start), false))
+        Ok(Portion { end: slots.end.max(slots.start), ..portion })
     }
 
     /// Reads the bucket's copy of `slot` if the disk has that slot too. It says how many bytes that

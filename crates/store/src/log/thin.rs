@@ -86,7 +86,11 @@ impl WholeLog {
     fn upload(&self, segment: u32, archived: &BTreeMap<Slot, Archived>) -> Result<Slot> {
         // A copy that fails has raised its alarm, and is tried again.
         let keep_copying = || drop(self.copy_now());
-        self.put_tagged(archived, |it| self.packs.secure_in_turns(it, keep_copying))?;
+        if archived.last_key_value().is_some_and(|(last, _)| *last >= self.copied_end()) {
+            // That takes the next segments along, for one listing and one write of the catalogue.
+            keep_copying();
+        }
+        self.put_tagged(archived, &[], |it| self.packs.secure_in_turns(it, keep_copying))?;
         let thinned_below = self.audit(segment, archived)?;
         if self.files.has_damage(&segment_path(FOLDER, segment)) {
             // It may also have held the repairs of older slots, which the audit does not go back to.

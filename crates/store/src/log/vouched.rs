@@ -21,10 +21,12 @@ const MOST_CUTS: usize = 2;
 const WIDEST_UNCUT_STEP: u64 = 16;
 
 impl WholeLog {
-    /// Has `send` put the slots in the archive. Each is followed by its tag, which older packs lack.
+    /// Has `send` put the slots in the archive, with a new pack at each of the `segment_starts`. Each
+    /// slot is followed by its tag, which older packs lack.
     pub(super) fn put_tagged(
         &self,
         slots: &BTreeMap<Slot, Archived>,
+        segment_starts: &[Slot],
         send: impl FnOnce(&Upload<(&Archived, Option<Digest>)>) -> Result<()>,
     ) -> Result<()> {
         let tag = |archived| self.settings.archive_key.map(|key| key.tag(archived));
@@ -32,7 +34,7 @@ impl WholeLog {
             section: Section::Log,
             values: &slots.iter().map(|(slot, it)| (*slot, (it, tag(it)))).collect(),
             repairs_end: self.repairs_end(),
-            cuts: &cuts(slots.keys().copied()),
+            cuts: &[&cuts(slots.keys().copied()), segment_starts].concat(),
             leaf: |_| None,
         })
     }

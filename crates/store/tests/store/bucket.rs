@@ -6,7 +6,7 @@ use std::{
     net::TcpListener,
     sync::{
         Arc, Barrier,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
         mpsc,
     },
     thread,
@@ -14,15 +14,44 @@ use std::{
 };
 
 use bytes::Bytes;
-use tidelog_core::{Digest, NodeId, ValidatorId};
+use tidelog_core::{Digest, NodeId, Peer, Slot, ValidatorId};
 use tidelog_store::{
-    Archive, ArchiveKey, BucketArchive, Lineage, MemoryDisk, Owner, Settings, Site, Store, Witness,
+    Archive, ArchiveKey, BucketArchive, Lineage, Maintenance, MemoryDisk, Owner, Settings, Site,
+    Store, Witness,
 };
 
 use crate::{
-    history::settings,
+    history::{History, settings},
     s3_server::{NO_SUCH_KEY, Objects, bucket_at, bucket_with, listing, serve},
 };
+
+#[test]
+fn a_mirror_puts_its_packs_and_reads_them_back_four_at_a_time() {
+    let (objects, four) = (Objects::default(), Barrier::new(4));
+    let (puts, gets) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));
+    let read_back = gets.clone();
+    let endpoint = serve(move |request| {
+        let (method, target) = request.line();
+        let count = if method == "put" { &puts } else { &*gets };
+        // The first four of each kind are answered only once all of them have come.
+        if target.contains("/tidelog/log/") && count.fetch_add(1, SeqCst) < 4 {
+            four.wait();
+        }
+        objects.serve(request);
+    });
+    let (me, node, history) = (Peer::Mirror(NodeId(9)), NodeId(9), History::of(13, 1_000_000));
+    let settings = Settings { me, node, segment_bytes: 16_000_000, ..settings() };
+    let disk = Arc::new(MemoryDisk::new(0));
+    let open = |it| Store::open(disk.clone(), Arc::new(bucket_at(&endpoint)), it).unwrap().0;
+    let store = open(Settings { log_budget: None, ..settings });
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.log().append(&history.entries(0..26)).unwrap();
+    drop(store);
+    let store = open(Settings { log_budget: Some(20_000_000), ..settings });
+    store.maintain(Maintenance::Archive).unwrap();
+    assert!(store.log().thinned_below() > Slot(12) && read_back.load(SeqCst) >= 4);
+    assert_eq!(store.health().archive_alarm, None);
+}
 
 #[test]
 fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {

@@ -70,6 +70,23 @@ fn a_mirrors_bucket_gets_each_slot_once_though_it_is_copied_first_and_thinned_la
 }
 
 #[test]
+fn a_mirror_that_catches_up_within_a_budget_calls_its_bucket_under_four_times_for_a_pack() {
+    let (machine, history) = (mirror(Some(64_000)), History::of(400, 300));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.maintain(Maintenance::Archive).unwrap();
+    let before = machine.archive.calls();
+    for slot in 0..800 {
+        while !store.log().has_room() {
+            store.maintain(Maintenance::Archive).unwrap();
+        }
+        store.log().append(&history.entries(slot..slot + 1)).unwrap();
+    }
+    let (calls, packs) = (machine.archive.calls() - before, machine.files_in("archive/log/").len());
+    assert!(packs > 100 && calls < 4 * packs as u64, "{calls} calls for {packs} packs");
+}
+
+#[test]
 fn a_copy_that_the_bucket_loses_is_made_again_from_the_disk() {
     let (machine, history) = (mirror(None), History::of(30, 300));
     let store = machine.open();

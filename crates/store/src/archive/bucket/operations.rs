@@ -133,6 +133,11 @@ impl Archive for BucketArchive {
         Ok(objects.filter_map(|it| Some((it.location.filename()?.to_owned(), it.size))).collect())
     }
 
+    /// That is a segment's packs. Each may then be as many times slower, which its patience allows.
+    fn calls_at_once(&self) -> usize {
+        4
+    }
+
     fn is_remote(&self) -> bool {
         true
     }
