@@ -115,7 +115,8 @@ impl RetrievalPolicy {
 
     /// Ends a poll: sets the timer for the next timeout.
     pub fn set_timer(&self, timer: &mut Timer) {
-        timer.next = timer.next.into_iter().chain(self.sources.deadlines().map(|it| it.0)).min();
+        let deadlines = self.sources.deadlines(timer.next.unwrap_or(Duration::MAX));
+        timer.next = deadlines.into_iter().map(|it| it.0).min().or(timer.next);
     }
 }
 

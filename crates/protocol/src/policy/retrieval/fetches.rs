@@ -287,7 +287,7 @@ mod tests {
         fetch.got_blocks(took, peer, true);
 
         fetch.poll(wanted, &mut sources, &mut Timer { now: took, next: None });
-        let timeout = sources.deadlines().next().unwrap().0 - took;
+        let timeout = sources.deadlines(Duration::MAX)[0].0 - took;
         assert!(took < timeout && timeout < 2 * took, "the next peer gets {timeout:?}");
     }
 }

@@ -9,6 +9,7 @@
 //! duplicate of another's request, and if it answers that in time it is trusted again. While nearly all are slow, as
 //! when this validator is starved of processor time, all get longer.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 use std::ops::Range;
@@ -425,7 +426,7 @@ impl Sources {
     /// Gives up on the sources that are late, and reminds those that have long been silent.
     pub fn advance(&mut self, now: Duration) {
         self.average(now);
-        for (_, peer, patience) in self.deadlines().filter(|it| it.0 <= now).collect::<Vec<_>>() {
+        for (_, peer, patience) in self.deadlines(now) {
             tracing::debug!(%peer, owed = self.sources[&peer].owed(), "a source is late");
             self.give_up(now, peer, |it| {
                 (it.patience <= patience).then_some(End::Late(it.patience))
@@ -473,20 +474,26 @@ impl Sources {
     /// By what factor all those times are lengthened. Giving up on a source helps only if others are faster, so
     /// it goes by the slowest of the f + 1 fastest validators, which liars alone cannot choose.
     fn stretch(&self) -> f64 {
-        let others = self.validators().map(Peer::from).filter(|it| *it != self.me);
-        let mut all = Vec::from_iter(others.map(|it| self.sources[&it].slowness));
+        let others = self.sources.iter().take(self.thresholds.n).filter(|(it, _)| **it != self.me);
+        let mut all = Vec::from_iter(others.map(|(_, it)| it.slowness));
         let (_, slowness, _) = all.select_nth_unstable_by(self.thresholds.f, f64::total_cmp);
         (STRETCH.0 * *slowness).clamp(1.0, STRETCH.1)
     }
 
-    /// When each source will be late if no more comes from it, and for requests of what patience.
-    pub fn deadlines(&self) -> impl Iterator<Item = (Duration, Peer, u32)> {
-        let (timeout, stretch) = (self.timeouts(), self.stretch());
-        self.sources.iter().filter_map(move |(&peer, source)| {
+    /// The sources that will be late `by` then if no more comes from them: when, and for requests of
+    /// what patience. Every poll asks twice, so sources that were asked too recently cost nothing.
+    pub fn deadlines(&self, by: Duration) -> Vec<(Duration, Peer, u32)> {
+        let may_be_late =
+            |it: &Source| it.open.front().is_some_and(|it| it.asked_at + TIMEOUT <= by);
+        let limits = LazyCell::new(|| (self.timeouts(), self.stretch()));
+        let first_deadline = |(&peer, source): (&Peer, &Source)| {
+            let (timeout, stretch) = &*limits;
             let factor = |it: &Open| stretch.max(f64::from(1 << it.patience.min(20)));
             let deadline = |it: &Open| it.asked_at + timeout(it).mul_f64(factor(it));
             source.open.iter().map(|open| (deadline(open), peer, open.patience)).min()
-        })
+        };
+        let sources = self.sources.iter().filter(|(_, it)| may_be_late(it));
+        sources.filter_map(first_deadline).filter(|it| it.0 <= by).collect()
     }
 
     /// Ends the requests to `peer` for which there is an `end`.
