@@ -25,7 +25,7 @@ Receipts, verified reads, topics, mirrors and shards.
 
 - A mirror [follows the log without a seat](following-without-a-seat.md), and no quorum can count it. It [orders a barrier at each start](running-mirrors.md) to learn whether it has caught up.
 - A mirror [fetches a batch while that is being ordered](fetching-ahead-of-the-order.md). It [does not take its own busy processors for a full link](mirrors-that-lagged.md), and [asks for little more than it needs](mirrors-at-the-peak.md) while it is behind.
-- A mirror can be [split into a coordinator and shards](shards.md), which [seldom ask for second copies](payees-that-keep-up.md) while their links are full, and have [enough work and a calm estimate](shards-at-2-kb.md) to fill them.
+- A mirror can be [split into a coordinator and shards](shards.md), which [seldom ask for second copies](payees-that-keep-up.md) while their links are full, and have [enough work and a calm estimate](shards-at-2-kb.md) to fill them. The coordinator [deals by what they report](dealing-by-reports.md).
 - A mirror's bucket [holds the proofs of every block](an-archive-proves-itself.md), so a copy of it can be read with all validators off.
 - [The late check belongs to the client](late-check-of-a-client.md), and not to one request.
 - [The reader carries its tail](a-tail-that-the-reader-carries.md), so that the late check outlasts a gateway.

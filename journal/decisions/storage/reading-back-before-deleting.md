@@ -75,5 +75,7 @@ So it is one download for each byte that leaves the disk. A validator reads each
 is 1/k of the log by default. That was not measured, and neither was time, since the machine was busy. A mirror
 with a budget of 512 MB or more has segments of 16 MB, and so gets one more put for each of those.
 
+A mirror with a distant bucket then caught up far more slowly, until it had [several packs in flight](packs-in-flight.md).
+
 A validator that downloads also reads its whole log from its disk once more, as its chunks are evicted.
 An eviction that copies chunks, and each repair, takes one more sync. No commit does.
