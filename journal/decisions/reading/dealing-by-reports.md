@@ -1,6 +1,6 @@
 # Dealing by what shards report
 
-**A coordinator guessed each shard's rate from its finished batches, and so kept seconds of work queued at some links while others were idle. Shards now report their pace and their progress, and spread each round over more validators. In a model of `iso-128`, a mirror's p99 behind the block fell from 3.0 and 4.5 s to 0.7 s.**
+**A coordinator guessed each shard's rate from its finished batches, and so kept seconds of work queued at some links while others were idle. Shards now report their pace and their progress, and spread each round over more validators. In `iso-128`, the second mirror's p99 behind the block fell from 1.6 and 3.7 s to 0.4 s.**
 
 ## The problem
 
@@ -36,6 +36,20 @@ Each cell has the median and the p99 in seconds from a block until its slots are
 The backlog is that of 9 s at a quarter of the links, and all three mirrors work it off at once. That takes most of what the validators' uplinks have left. On links of 0.6 times the size, the old and the new code both keep 84%.
 
 The same model with the sizes of `shards-32`, in which one shard of four falls from 60 to 6 Mbps, had a p99 of 2.36, 1.54 and 1.90 s before, and 0.96, 0.86 and 0.79 s after.
+
+## At full size
+
+These are `iso-128` cut to 50 s on 203 machines, one run each. The last build also has other work on lanes and gateways, which made saving faster.
+
+| median and p99, ms | before | before, on busier machines | after |
+| --- | --- | --- | --- |
+| processors lost to other tenants, at the median | 3.6% | 10.9% | 3.1% |
+| from a block until the second mirror has its slots | 882, 1,617 | 1,507, 3,720 | **147, 427** |
+| until the third has | 1,397, 2,638 | 2,289, 7,089 | **273, 617** |
+| saving's p99 | 3,087 | 2,543 | 1,519 |
+| the payee's p99 | 4,959 | 11,263 | **2,095** |
+
+No mirror fell far behind in the last run, so the share of its links that it would then keep is known only from the model.
 
 ## What it costs
 
