@@ -18,7 +18,7 @@ Having a gateway tell its validator of a backlog was the other option. It needs 
 
 ## What it cost
 
-A route that becomes over 30 ms longer in one direction alone stops that validator's serving until the excess is forgotten, at 3 ms a second. Readers ask others meanwhile.
+A route that becomes over 30 ms longer in one direction alone stops that validator's serving until the excess is forgotten, at 3 ms a second. Readers ask others meanwhile, and no validator yields while f others say that they are full, so those have enough chunks.
 Any other program that keeps the uplink's queue full now gets the link too. Liars cannot bring that about (B2).
 
 ## Test

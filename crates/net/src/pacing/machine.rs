@@ -439,8 +439,11 @@ impl Pacing {
             tolerated = stall.max(seatless::TOLERATED);
         }
         let (up, down) = (up.saturating_sub(tolerated), down.saturating_sub(tolerated));
-        // A longer route or a busy processor would delay the other direction too.
-        self.up.yields = self.up.capacity.has_standing_queue() && up > 2 * FULL.max(down);
+        let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
+        // A longer route or a busy processor would mostly delay the other direction too. And while
+        // at most f seats yield, the others have enough chunks of every batch.
+        self.up.yields =
+            self.up.capacity.has_standing_queue() && up > 2 * FULL.max(down) && full_peers < f;
         for (_, path) in self.paths.iter_mut() {
             path.loss.tick(seconds);
             let limit = path.downlink.unwrap_or(UNTESTED).max(CAPACITIES.0);
@@ -466,7 +469,6 @@ impl Pacing {
         let down = if has_collapsed { down.max(queue::COLLAPSED) } else { down };
         self.up.capacity.needed = HEADROOM * self.up.unasked.per_second;
         self.down.capacity.needed = HEADROOM * self.down.unasked.per_second;
-        let full_peers = self.seated_paths().filter(|it| it.is_peer_full).count();
         self.up.capacity.are_peers_full = full_peers + f + 1 >= self.seats.len();
         self.up.capacity.holds_sockets_back =
             self.seated_paths().filter(|it| it.is_backlogged).count() > f;

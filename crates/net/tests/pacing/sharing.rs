@@ -52,6 +52,22 @@ fn uploads_yield_to_a_program_that_keeps_the_queue_full_and_return_after_it() {
     assert!(seen.share > 0.8, "{seen:?}");
 }
 
+/// A route that is longer in one direction looks the same, and readers may need those seats.
+#[test]
+fn uploads_do_not_yield_while_more_than_f_seats_would() {
+    let mut cluster = Cluster::through(7, Up, 16.0);
+    for busy in [1, 2] {
+        cluster[busy].up.mbps = 16.0;
+        cluster.serve(busy, 3);
+        cluster[3].pacing.expect(id(busy), 1 << 22);
+    }
+    cluster.watch(Up, 4);
+    (0..3).for_each(|seat| cluster[seat].up.flood = ms(80));
+    cluster.watch(Up, 2);
+    let seen = cluster.watch(Up, 8);
+    assert!(seen.share > 0.2, "{seen:?}");
+}
+
 #[test]
 fn readers_that_keep_up_go_first_and_the_others_still_progress() {
     let mut cluster = Cluster::new(7);
