@@ -13,6 +13,8 @@ With a queue of 30 to 50 ms the estimate so fell by 8 to 18% in each 50 ms, and 
 
 A downlink has also collapsed if it has a queue, delivers under a third of its estimate, and delivers under 70% of what it did before the queue. A longer route or a busy processor delays bytes, but does not make them fewer.
 
+In `drop-128` on 131 machines, the median fallen downlink dropped 14 and 18 Mbps in the first two seconds before the fix, and 9 and 0.4 after it. That is one run each.
+
 ## What it cost
 
 If the load falls by a third just as a false queue appears, the estimate falls at once where it fell within seconds. It returns if that queue passes within half a second.

@@ -16,6 +16,10 @@ The estimate then follows what little is delivered, which also slows the validat
 
 Having a gateway tell its validator of a backlog was the other option. It needs a new message, and a validator cannot know which clients share its link.
 
+A copy of the scenario with fewer, larger payments ran on a saturated machine, with the links of the model. The validator served under 0.5 Mbps on average from the second second on, in three runs of three.
+One run kept all bounds, with a p99 of 1,759 ms for that firm against 6,815 before. In the other two, which also had the limit of f seats, even the firms on fast links missed theirs, and that firm had 4,255 and 4,735.
+Its gateway then gave its own validator batches for 8 to 13 s, whose chunks took 2 to 8 Mbps. **That is still open.**
+
 ## What it cost
 
 A route that becomes over 30 ms longer in one direction alone stops that validator's serving until the excess is forgotten, at 3 ms a second. Readers ask others meanwhile, and no validator yields while f others say that they are full, so those have enough chunks.

@@ -18,6 +18,9 @@ The window's clamp is set too, since it would otherwise stay at its size when th
 Linux silently cuts the size to `net.core.rmem_max`, and never tunes that socket again. So the size is tried on another socket first, and a connection whose rate needs more is left as it was.
 If a charter raises a rate beyond what can be set, the connection is made anew.
 
+In one run of each version with kernel links, a victim's downlink of 200 Mbps carried 209, 184 and 148 Mbps in the flood's first full seconds before the fix, of which the mesh read only 115 in the first.
+After the fix it carried 119 at most, and the mesh read all of that. The machine was saturated, so those runs say nothing of waits, and both missed the scenario's bounds.
+
 ## What it cost, and what is left
 
 A burst on those connections now takes a round trip for each half second of its peer's rate, however large the window had grown. The bursts themselves remain: five liars of 16 can send 25 MB at once.

@@ -54,7 +54,14 @@ These are `iso-128` cut to 50 s, one run each, from 15 s on. The second run had 
 | first offer until half have the block | 936, 2,515 | 782, 1,408 |
 | until saved | 1,240, 3,072 | 1,088, 2,528 |
 
-The seats did not confirm 5% of the falls.
+The seats did not confirm 5% of the falls. A third run had the finished soundings, [a quicker estimate of the downlink](../../bugs/network/a-fallen-downlink-was-noticed-late.md), and changes to leaders and shards.
+It lost 3% to other tenants and kept all bounds: the median uplink dropped 0.16 Mbps, a block came after 743 and 1,200 ms, and a payment was saved after 1,016 and 1,512.
+
+**Soundings do nothing for a firm whose link falls to 10 Mbps.** Its batch leaves in 14 ms, and the queue has gone before its news arrives, so nobody could confirm it. The gateway stops using that lane after three batches anyway.
+Their 1.2 MB then take the link for about 2 s. Slowing those sockets was not built: each has only one to three packets, which TCP repeats whatever its limit is. Only closing them would free the link.
+
+**Not built: a larger share of a downlink for chunks (D3).** Voters on 80 to 110 Mbps bore all 60 Mbps of chunks with drops in 3% of the seconds, but get them only while they believe in 174.
+From 6 to 15 s after a cold start many knew better, and a block then took 150 to 300 ms longer than later on.
 
 ## Wrong guesses
 
