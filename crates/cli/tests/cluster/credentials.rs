@@ -302,3 +302,16 @@ fn a_name_that_the_cluster_file_lacks_is_refused_with_the_remedy_for_a_newcomer(
     let said = Cluster::running(4).refusal(&["status", "--via", "bank-7"]);
     assert!(said.contains("or a newcomer's URL"), "{said}");
 }
+
+#[test]
+fn the_token_of_a_node_that_no_charter_has_goes_to_no_listed_url() {
+    let (cluster, other) = (Cluster::running(4), Cluster::created(4));
+    fs::write(
+        cluster.path("token"),
+        other.run(&["token", "--config", &other.config(0)], b"").stdout,
+    )
+    .unwrap();
+    let listed = format!("http://127.0.0.1:{}", cluster.client_port(1));
+    let said = cluster.refusal(&["status", "--via", &listed, "--token-file", "token"]);
+    assert!(said.contains("the token is not for node-1"), "{said}");
+}

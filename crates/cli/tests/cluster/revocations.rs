@@ -225,9 +225,6 @@ fn a_new_token_opens_its_own_node_and_is_refused_for_any_other() {
     for via in ["3", "node-3"] {
         assert!(cluster.refusal(&status(via)).contains("a node that the cluster file lacks"));
     }
-    let listed = format!("http://127.0.0.1:{}", cluster.client_port(1));
-    let said = cluster.refusal(&["status", "--via", &listed, "--token-file", "token"]);
-    assert!(said.contains("the token is not for node-1"), "{said}");
     until("it answers", || cluster.run(&status("new-3"), b"").status.success());
 
     for data in ["new-3/data".into(), cluster.data(0), cluster.data(1), cluster.data(2)] {
