@@ -35,3 +35,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Small steps of a quorum's clocks added up without end](small-steps-added-up.md)
 - [Small steps of the clocks lifted the wait for the time](small-steps-lift-the-wait-for-time.md)
 - [Voters that had given up did not wait for a corrected clock](given-up-voters-ignored-corrected-clocks.md)
+- [`status` showed a validator that doubted its clock as `full`](a-doubting-validator-was-shown-as-full.md)

@@ -174,6 +174,26 @@ fn clocks_that_have_leapt_between_two_starts_of_one_boot_wait_for_f_plus_one_con
 }
 
 #[test]
+fn a_machine_that_boots_with_a_fast_clock_is_outvoted_and_is_not_shown_as_full() {
+    let mut cluster = as_in_production();
+    (1..4).for_each(|node| cluster.start(node));
+    let first = Skewed::start(&cluster, 0, 0);
+    (0..4).for_each(|node| cluster.until_voting(node));
+    cluster.submit(0, "first");
+    (0..4).for_each(|node| assert_eq!(cluster.log(node).len(), 1));
+    drop(first);
+    std::fs::remove_file(cluster.data(0).join(COUNT)).unwrap();
+
+    let booted = Skewed::start(&cluster, 0, HOUR_S / 3);
+    until("it doubts its clock", || cluster.status(0)["lacks_time"] == true);
+    refuses_for_its_clock(&cluster, 0);
+    let table = String::from_utf8(cluster.run(&["status"], b"").stdout).unwrap();
+    assert!(table.contains("voting") && !table.contains(" full "), "{table}");
+    booted.set(0);
+    saves_with_the_true_time(&cluster, 0, "second");
+}
+
+#[test]
 fn a_rehearsal_on_loopback_goes_on_after_a_long_outage_without_a_confirmation() {
     let mut cluster = Cluster::created(4);
     run_two_hours_ago(&cluster);
