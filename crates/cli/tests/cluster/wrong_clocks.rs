@@ -154,14 +154,10 @@ fn clocks_that_have_leapt_between_two_starts_of_one_boot_wait_for_f_plus_one_con
     assert!(!cluster.run(&["status"], b"").status.success());
     refuses_for_its_clock(&cluster, 0);
 
-    let confirm = |it: &Cluster, node| it.ok(&["clock", "confirm", "--config", &it.config(node)]);
-    assert!(confirm(&cluster, 0).contains("believes its clock") && !doubts(&cluster, 0));
-    cluster.kill(0);
-    cluster.start(0);
-    cluster.until_voting(0);
-    assert!(!doubts(&cluster, 0), "a confirmation outlasts a restart");
+    let confirm = |node| cluster.ok(&["clock", "confirm", "--config", &cluster.config(node)]);
+    assert!(confirm(0).contains("believes its clock") && !doubts(&cluster, 0));
     refuses_for_its_clock(&cluster, 2);
-    confirm(&cluster, 1);
+    confirm(1);
     until("two peers second its clock", || !doubts(&cluster, 2));
     saves_with_the_true_time(&cluster, 2, "after the outage");
     assert!(cluster.has_metric(0, "tidelog_clock_in_doubt 0"));
@@ -171,6 +167,19 @@ fn clocks_that_have_leapt_between_two_starts_of_one_boot_wait_for_f_plus_one_con
     cluster.until_voting(3);
     saves_with_the_true_time(&cluster, 3, "through the last");
     assert_eq!(cluster.log(3).len(), 3);
+}
+
+#[test]
+fn a_confirmation_outlasts_a_kill() {
+    let mut cluster = as_in_production();
+    run_two_hours_ago(&cluster);
+    (0..3).for_each(|node| cluster.start(node));
+    until("it doubts its clock", || doubts(&cluster, 0));
+    cluster.ok(&["clock", "confirm", "--config", &cluster.config(0)]);
+    cluster.kill(0);
+    cluster.start(0);
+    cluster.until_voting(0);
+    assert!(!doubts(&cluster, 0));
 }
 
 #[test]
