@@ -18,4 +18,5 @@ It takes wire version 8. A peer of version 7 is still sent whole blocks, and ask
 The bytes on the wire no longer grow with the accounts, but two costs still do, up to the limit of 512. The root is one hash over all rows, which is 36 KB of hashing for each block. And each node stores every block with its whole table, so its `blocks_mb` fills faster. The first needs a new protocol, and the second a new format.
 
 ## Test
-`a_block_costs_a_mirror_no_more_bytes_once_many_accounts_have_paid`, in the simulator, for the feed and for a backfill.
+`a_block_costs_a_mirror_no_more_bytes_once_many_accounts_have_paid`, in the simulator, for the feed and for a backfill. Forty accounts add 150 and 100 bytes to a block, where they added 2,950 and 1,490.
+The case that found it now has mirrors at most 4 blocks behind, at 46 blocks a second, and the payee waits 0.4 s at worst.

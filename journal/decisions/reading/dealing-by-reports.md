@@ -51,6 +51,8 @@ These are `iso-128` cut to 50 s on 203 machines, one run each. The last build al
 
 No mirror fell far behind in the last run, so the share of its links that it would then keep is known only from the model.
 
+Mirrors without shards gained nothing from the new rounds. In `drop-128` the second mirror had 62 and 351 ms, against 50 and 299 before. The third lost 32 to 39% of its processors to other tenants. It had 250 and 947 ms there, and in `giant-128` it fell 15 s behind by the end.
+
 ## What it costs
 
 - A shard sends about 490 requests a second, where it sent 270, since it asks more validators for fewer chunks each.
@@ -71,10 +73,12 @@ No mirror fell far behind in the last run, so the share of its links that it wou
 
 ## The processor time of a mirror without shards
 
-In `drop-128` and `giant-128` such a mirror's retrieval thread took 38 to 43% of a core, its mesh 39 to 44%, and judging and writing 45 to 67%. Only the last can use more than one core.
-Every poll worked out the deadline of each open request, twice. Driven alone with 128 sources, 2,300 answers and 4,000 polls a second, the policy took 20% of a core. It now looks only at sources whose oldest request could be late, and takes 4% for the same decisions. The rate of polls is our assumption.
+In `drop-128` and `giant-128` such a mirror's retrieval thread took 38 to 43% of a core, its mesh 39 to 44%, and judging and writing 45 to 67%. Only the last can use more than one core. With the new rounds the retrieval thread took 45 to 49%.
+Every poll worked out the deadline of each open request, twice. Driven alone with 128 sources, 2,300 answers and 4,000 polls a second, the policy took 20% of a core. It now looks only at sources whose oldest request could be late, and takes 4% for the same decisions. The rate of polls is our assumption, and this came after the run at full size.
 
 ## What is left
 
 - A link that falls to a tenth still holds its batches up for 1.5 to 2 s. The shard's estimate takes 3 s to follow, and its batches are dealt again one by one.
 - A mirror that is over 8 s behind gets no notices and asks blindly, and then kept 78%.
+- `shards-32` was not run on a quiet machine with these changes.
+- In `liars-128` the payee still had a p99 of 4.1 s, where saving had 2.1 s and the second mirror 0.9 s. The rest is not traced.

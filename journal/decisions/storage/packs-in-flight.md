@@ -21,13 +21,13 @@ The rule is untouched: a segment is deleted only once each of its packs has just
 
 ## Measured
 
-An empty mirror with a budget of 64 MB fetched 400 transactions of 500 KB from four validators, all on one busy machine. Its bucket answered each call after 100 ms. That server's entity tags are no MD5, so every release reads each put back once more. The three builds ran in turn.
+An empty mirror with a budget of 64 MB fetched 400 transactions of 500 KB from four validators, all on one busy machine. Its bucket answered each call after 100 ms. That server's entity tags are no MD5, so every release reads each put back once more. The three builds ran in turn, the last in the dev profile. The two changes were not timed apart.
 
 | build | seconds until it had the log | calls to the bucket |
 | --- | --- | --- |
-| fb3491b7, which reads nothing back before it deletes | 68 | 564 |
-| with the read-back | 93 | 947 |
-| **with both changes** | 35, 41 | 502, 509 |
+| fb3491b7, which reads nothing back before it deletes | 68, 62, 63 | 564, 590, 606 |
+| with the read-back | 93, 102, 87 | 947, 1,025, 912 |
+| **with both changes** | **35, 41, 30** | 502, 509, 520 |
 
 ## What it costs
 
