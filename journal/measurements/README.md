@@ -19,5 +19,6 @@ Each figure is of the commit and the machine that its page names. [Performance](
 | [Spreading and sealing, against 0.3.0](spreading-and-sealing-against-0.3.0.md) | On a good day payers waited as long as under c7995528, for 19% more processor time. In the drop, the new code missed three bounds. |
 | [The drop at 128, traced](the-drop-at-128.md) | Traces from 131 machines: thin leaders and gateways that left too late caused the waits, and not the voters' queues. |
 | [The release against earlier ones](the-release-against-earlier-ones.md) | The change to shards is within the spread at 32 validators. The runs against 0.3.0 lost about half of their processors to the host, and say little. Against the first version the p50 is 24% lower, with longer stalls and 38% more processor time. |
+| [What the gateway's fixes after 0.4.0 cost](the-gateways-fixes-after-0.4.0.md) | About 5% of the rate of small payments over gRPC, and nothing else that three runs can show. |
 | [Payments that were unsaved at the end of an overloaded run](unsaved-at-the-end-of-an-overload.md) | Two more runs of an overloaded scenario, to see whether its unsaved payments meant a gateway that hangs. |
 | [What the fixes of 0.3.0 cost](what-the-fixes-of-0.3.0-cost.md) | A witness in a folder added about 3 ms to a payment on loopback. A witness in a bucket of 50 ms made it fifteen times as long. |

@@ -145,6 +145,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)
 - [Two wrong clocks before the cut-over paid a key twice](two-wrong-clocks-before-the-cut-over.md)
+- [With under 2 GB of room, the driver waited for every sync](a-small-disk-held-up-the-driver.md)
 - [While the audit log's disk hung, every retry stayed in memory](hung-audit-disk-kept-every-retry.md)
 - [`submit` passed over the gateway that it was given](submit-passed-over-a-named-gateway.md)
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)

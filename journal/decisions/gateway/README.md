@@ -32,6 +32,7 @@ How an application's payment counts once, and how its gateway gets it ordered qu
 **Costs**
 
 - A gateway keeps [a filter of all its idempotency keys in memory](a-days-keys.md), at 2.5 bytes each, and [writes on a thread of its own](costs-of-each-interface.md).
+- [Its driver only decides](a-driver-that-only-decides.md): other threads seal and code large batches, and all that happens while the disk is busy shares one sync.
 
 ## Superseded
 
@@ -53,6 +54,7 @@ These pages describe commit babd862, which was never released. The code that the
 
 - [What a payment costs a gateway](../../measurements/gateway-speed.md)
 - [A payment's microseconds at a gateway](../../measurements/a-payments-microseconds.md)
+- [What the gateway's fixes after 0.4.0 cost](../../measurements/the-gateways-fixes-after-0.4.0.md)
 - [Spreading and sealing, against 0.3.0](../../measurements/spreading-and-sealing-against-0.3.0.md)
 - [Payments that were unsaved at the end of an overloaded run](../../measurements/unsaved-at-the-end-of-an-overload.md)
 - [Attacking payments](../../reviews/attacking-payments.md)
