@@ -270,6 +270,14 @@ Written before the run. What does release 0.4.0 do in each of the main job's fil
 - **`peak-128` keeps its bound for saving, by 5 ms.** Its payee misses, which is not traced.
 - **The payees of `drop-128` waited for the tunnel.** Its one thread took 80 to 98% of a core at each mirror, at about 480 Mbps, and the log needs 530. We suspected the mirrors' new estimate, and ran 51499aa7 on the same machines. Its payee had a p99 of 18.9 s, against 22.4 and 15.1, with the tunnel at 95 to 99%. Saving was the same too, with a p99 of 1,807 ms against 1,887 and 1,783.
 
+## The ninth question for many machines
+
+Written before the run. Where does a giant firm's time go, which no run has traced? What do the leaders, the thin lanes and their gateways do in each of the first seconds of the drop and of the lies?
+And have the fixes since 0.4.0 cost anything at full size? `giant-128` and `all-at-once-128` have never run in their present form.
+
+One machine holds a quarter of the validators, where a lane has four times the quota of batches and a leader a quarter of the voters, so it cannot say. `iso-128` needs 203 machines, and the other files 131.
+Each file is cut to the seconds that matter. The packets have 9,000 bytes this time, since the machines' tunnels limited the mirrors at 1,500.
+
 ## What stands in the way
 
 The next gains lie in how machines coordinate, in this order:
