@@ -45,7 +45,7 @@ The 500 seeds of false claims, a run over the daily move of a clock's base, and 
 | A clock swings back and leaps. | [Mended.](../bugs/time/a-clock-that-swung-back-could-leap.md) |
 | A founding never saves. | [Mended.](../bugs/time/a-founding-stopped-when-clocks-were-set.md) |
 | An exposed leaver restarts. | [Mended.](../bugs/recovery/an-exposed-leaver-forgot-that-at-a-restart.md) A leaver that hands on before its witness has answered stays open, and now has an expected failure. |
-| Two tests are weaker than before. | **Open.** Neither has been made stricter yet. |
+| Two tests are weaker than before. | Mended. [The story](../bugs/agreement/false-claims-under-overload.md#tests) goes by the rotation, and [the checker](../bugs/testing/a-held-message-was-taken-for-a-forgotten-one.md) judges a message when it is made. |
 | The argument about resumed snapshots claims too much. | [Its page](../decisions/recovery/a-resumed-snapshot-signs-twice.md) now lists the signature that follows its offer as untried. |
 
 No independent test has tried to break these three fixes.

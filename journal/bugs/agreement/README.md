@@ -4,6 +4,7 @@ Each page says how the bug showed, its cause, the fix and the test. A later [dec
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
 - [A batch from before a lowered quota held its lane (partly open)](lowered-quota-holds-a-lane.md)
+- [A busy leader spared its own vote when no quorum could do without it](a-busy-leader-spared-a-vote-that-was-needed.md)
 - [A tiny mended batch costs far more than its size (partly open)](tiny-mended-batches.md)
 - [A validator 1.1 s away fell behind without end](distant-validator.md)
 - [A validator on a link that votes alone filled gave no receipts](receipts-on-a-thin-link.md)
@@ -16,6 +17,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Liars could fill the ordering thread with signature checks](signature-checks-without-a-budget.md)
 - [One liar slowed backfilling to a block a second](liar-paces-backfilling.md)
 - [One payer's parked batches filled small chunk stores](parked-batches-filled-small-stores.md)
+- [One validator left a view alone, and stalled a bare quorum](one-validator-left-a-view-alone.md)
 - [Submissions waited in silence for the retry cache](silent-wait-for-the-retry-cache.md)
 - [Two members with keys that cancel halted the log](keys-that-cancel.md)
 - [Validators that could not vote were counted as voters](voters-were-miscounted.md)

@@ -11,7 +11,9 @@ The checker, and not the validator. That made the proposal 22 ms before a peer e
 To its peers such a message is merely late, and the horizon covers its instance (K4).
 
 ## Fix
-The checker forbids messages from the moment that no write of the witness is under way, and looks again after each such write.
+The first fix forbade messages only once no write of the witness was under way. That was weaker than before, since a recovery could begin and end within such writes.
+
+The checker now judges a message when it is made, and not when it leaves. So it needs no pause, and excuses only what was made before the recovery. It also forbids every message of agreement between the step that begins a recovery and the horizon, which it used to do only once that step was durable.
 
 ## What it cost
 Nothing in the product. The checker is weaker: it forbids nothing while a write of the witness is under way, so it misses a recovery that begins and ends within one such write.
