@@ -27,6 +27,7 @@ How batches are dispersed, and how validators agree on their order. The rules ar
 - [Views with a known leader](led-views.md) come before the asynchronous views. [A leader that lies](leaders-that-lie.md) is found by the certificates that it leaves waiting, and each certificate [gets one timeout](a-tighter-clock.md).
 - Leaders on thin links are skipped, and [the last fit leader is kept](a-cascade-of-leaders.md). A leader that falls quiet [brings the next ping forward](roll-calls.md), so it is replaced at once.
 - A leader [proposes batches before their certificates exist](early-tips.md). It [times those proposals](early-tips-in-the-drop.md) while voters on thin links need the certificates, and [verifies only the certificates that somebody needs](agreement-under-load.md).
+- [In the first seconds of a fault](the-first-seconds-of-a-fault.md), proposals stay evenly spaced and the second view has its own clock. The next leader still comes from the rotation, since its place hardly matters.
 - [One validator in each region](relays.md) also makes the leader's certificates.
 
 **Processors and memory**
