@@ -63,7 +63,46 @@ The next runs have 32 seeds and the 6 s after the fault.
 | and without the short complaint | 1.90, 4.8 | 0.17 |
 | and the second view's own clock | 1.90, 3.6 | 0.07 |
 
-RESULTS
+## All changes together
+
+| model, the longest wait | before: mean, worst seed, s | after | seconds' worth over 2.5 s: before, after |
+| --- | --- | --- | --- |
+| `liars`, 22 validators, 32 seeds | 3.10, 5.7 | 1.88, 3.9 | 1.40, 0.07 |
+| `liars`, 40 validators, 12 seeds | 2.41, 5.0 | 2.07, 3.2 | 0.61, 0.10 |
+| `liars`, 128 validators, one seed | 2.78 | 2.78 | 0.3, 0.2 |
+| `drop`, 32 validators, 12 seeds | 1.31, 1.6 | 1.33, 1.5 | 0, 0 |
+
+The bad seeds gain, and the best lose 0.1 to 0.3 s to the slower pace of later views and the rest from early tips. The one seed at 128 meets a liar in view 1 either way.
+
+On 131 machines, `liars-128` cut to 50 s had a p99 of 2,463 ms before and 2,079 ms after, and a longest wait of 3,790 and 3,672. In `drop-128`, the longest wait of a firm on a good link was 2.7 s before and 2.2 s after.
+These are one run each, and the later build has changes to lanes and gateways too. A run of the drop without this page's changes had 1.9 s, when the rotation's leader was a good one. So the drop shows no gain.
+
+### Why `drop-32` is slower than at c7995528
+
+c7995528 and a build with these changes ran in turn on 32 quiet cores, with links in the kernel. The scenario was cut to 40 s, and the links fell at 15 s. The waits are in ms, at the firms on good links.
+
+| | c7995528 | now |
+| --- | --- | --- |
+| p99 before the drop | 671, 635, 631 | 671, 647, 667 |
+| median from 14 to 17 s | 815, 803, 843 | 1,167, 1,119, 1,263 |
+| p99 from 14 to 17 s | 1,543, 1,647, 1,495 | 1,799, 1,879, 1,815 |
+| p99 from 25 s on | 991, 983, 999 | 1,011, 959, 911 |
+| p99 of all firms over the whole run | 1,471, 1,535, 1,511 | 1,679, 1,671, 1,671 |
+| cores busy, % | 68, 63, 62 | 79, 80, 76 |
+
+**It is still slower, and nearly all of that lies in the drop's first two seconds.** In each traced run, the three or four proposals that were open at the drop had early tips in 10 to 16 lanes. They took 0.75 to 1 s, or were never decided, and the first block of the next leader came 1.5 s after the first of them.
+Our reading is that the thin voters cannot vouch for chunks that wait in their fallen links, and that c7995528 seldom used early tips under load. It does not log its proposals in the same way, so that is not confirmed. The test would be a run with early tips off.
+
+### `return-16`
+
+On the same machine it had a p99 of 2,095 to 2,127 ms from the liars' return on, against a bound of 1,500. All three runs were alike. The proposals of the return's first 0.4 s have early tips in 12 lanes and get no lock certificate, presumably since the flood holds up five voters' chunks and every honest vote is needed.
+The leader withdraws after 0.9 s. View 1 is passed over, and view 2 decides 0.9 s after the withdrawal. From 3 s after the return on, the p99 is under 1.2 s. Not mended: a leader that could replace a proposal with one of certified tips would end this and the loss in `drop-32`, but [that needs a new agreement](early-tips-in-the-drop.md#not-built).
+
+### False claims under overload
+
+Seeds 0 to 499 of that story ran on 600360e2. The median stall was 1.8 s, and 499 stalled for under 4 s. In 11 of those the liars told too few lies for the story's own check, so we read their stalls from the times of their blocks.
+**Seed 335 stalled for 7.3 s, against the bound of 6 s.** The validators complained of view 0 after a stall of some seconds, and refused all leader views 0.9 s later, just after an honest leader had proposed. That can only be if T had shrunk, as it does when a stall leaves the processors idle and so ends the overload.
+Keeping T doubled for the 10 s after an overload should mend it. There was no time to run the 500 seeds again, so it stays open, with an expected failure.
 
 ## The second view's clock
 
