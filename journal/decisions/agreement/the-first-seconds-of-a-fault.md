@@ -95,7 +95,7 @@ Our reading is that the thin voters cannot vouch for chunks that wait in their f
 
 ### `return-16`
 
-On the same machine it had a p99 of 2,095 to 2,127 ms from the liars' return on, against a bound of 1,500. All three runs were alike. The proposals of the return's first 0.4 s have early tips in 12 lanes and get no lock certificate, presumably since the flood holds up five voters' chunks and every honest vote is needed.
+On the same machine it had a p99 of 1,967 to 2,127 ms from the liars' return on, against a bound of 1,500. All three runs were alike. The proposals of the return's first 0.4 s have early tips in 12 lanes and get no lock certificate, presumably since the flood holds up five voters' chunks and every honest vote is needed.
 The leader withdraws after 0.9 s. View 1 is passed over, and view 2 decides 0.9 s after the withdrawal. From 3 s after the return on, the p99 is under 1.2 s. Not mended: a leader that could replace a proposal with one of certified tips would end this and the loss in `drop-32`, but [that needs a new agreement](early-tips-in-the-drop.md#not-built).
 
 ### False claims under overload
