@@ -544,10 +544,7 @@ impl Carriers {
         unsigned: &Unsigned,
     ) -> Option<(usize, usize)> {
         let is_unsent = |it: &Flight| it.sendings.is_empty() && it.counted_at.is_none();
-        let is_old = |it: &Flight| it.sent_at.is_some_and(|at| at + STALL <= now);
-        let is_stalled = self.flights.0.len() >= IN_DOUBT && is_old(&self.flights.0[0]);
         if self.wants_takeover
-            || is_stalled
             || now < self.next_batch_at(unsigned)
             || self.flights.0.iter().any(is_unsent)
         {
@@ -566,6 +563,12 @@ impl Carriers {
         let have_all_had_turns = untried.is_none();
         let bytes = choice.most_bytes(stream).min(self.broken_uploads.most_bytes(now));
         let (_, count) = advised_size(stream);
+        // The window's second half is for a load that the first cannot hold, and not for a slow log.
+        let is_full =
+            unsigned.count >= count || unsigned.count.saturating_mul(unsigned.mean_bytes) >= bytes;
+        if self.flights.0.len() >= IN_DOUBT && !is_full {
+            return None;
+        }
         (self.chosen, self.signed_at) = (Some(stream.id), Some(now));
         self.hedging.earn(1);
         if let Some((suspect, other)) = compared {

@@ -79,13 +79,18 @@ impl<'a> Choice<'a> {
             let suitable = bytes.min(self.suitable_bytes(stream));
             let is_cold = size(stream) < suitable && !stream.is_home;
             let trial = FURTHER_LANE * u32::from(is_cold && waited < CARRYING_TIME);
-            self.cost(stream, (suitable as f64 * growth) as usize, false) + shortfall + trial
+            // Nor must a collapsed lane, of which each batch is tiny.
+            let judged = suitable.max(bytes.min(STREAM_BYTES));
+            self.cost(stream, (judged as f64 * growth) as usize, false) + shortfall + trial
         };
         let place = self.flights.0.len();
         let best = self.best(place, size, &is_fit, cost)?;
         // Lanes that are about as good take turns. A stated rate is often a third too high, and
-        // batches that follow each other closely then overflow the lane's link.
-        let (its_rest, most) = (self.rest(best, bytes), cost(best) + AS_GOOD);
+        // batches that follow each other closely then overflow the lane's link. To say that it is
+        // quicker than a good lane earns no more turns, or two liars would hold most of the batches.
+        let boast =
+            self.pool.speeds.dispersal(None, bytes).saturating_sub(self.way(best).dispersal(bytes));
+        let (its_rest, most) = (self.rest(best, bytes), cost(best) + AS_GOOD + boast);
         let rested = self.usable().filter(|it| self.rest(it, bytes) < its_rest && is_fit(it));
         let as_good = rested
             .filter(|it| it.is_far() <= best.is_far() && size(it) == bytes && cost(it) <= most);
@@ -97,8 +102,9 @@ impl<'a> Choice<'a> {
     /// not in use counts as resting from so many `bytes`, so that only a heavy load takes it.
     fn rest(&self, stream: &Stream, bytes: usize) -> Duration {
         let way = self.way(stream);
-        let ends = self.flights.on(stream.id).map(|it| it.sent_at + way.dispersal(it.bytes) * TURN);
-        let unused = way.dispersal(bytes) * FURTHER_TURN * u32::from(!stream.is_home);
+        let dispersal = |bytes| way.dispersal(bytes).max(self.pool.speeds.dispersal(None, bytes));
+        let ends = self.flights.on(stream.id).map(|it| it.sent_at + dispersal(it.bytes) * TURN);
+        let unused = dispersal(bytes) * FURTHER_TURN * u32::from(!stream.is_home);
         ends.max().map_or(unused, |end| end.saturating_sub(self.now))
     }
 
@@ -217,7 +223,10 @@ impl<'a> Choice<'a> {
         let queued = |it: &&Stream| {
             it.on_the_way() as f64 * OWN_QUEUE.div_duration_f64(OWN_QUEUE + it.round_trip())
         };
-        let queue = uploading.iter().map(queued).sum::<f64>() + bytes as f64;
+        // Several connections lose packets on a thin link, however little each has to send.
+        let least = STREAM_BYTES as f64 * f64::from(self.pool.upload_times.is_link_known());
+        let queue =
+            uploading.iter().map(|it| queued(it).max(least)).sum::<f64>() + least.max(bytes as f64);
         let fits = queue <= self.pool.upload_times.own_queue_bytes(self.now);
         // Only a second stream can show whether a lone late upload is its carrier's fault.
         late >= MOST_LATE_STREAMS || !(fits || others == 0 || (others, late) == (1, 1))

@@ -124,6 +124,9 @@ pub const UNPARKED_FOR: Duration = Duration::from_secs(2);
 pub const MOST_LATE_STREAMS: usize = 2;
 /// Uploads to several carriers may together have as many bytes as that link passes in this time.
 pub const OWN_QUEUE: Duration = Duration::from_millis(250);
+/// A stream that uploads counts as having at least so many, and a lane's cost is that of at least so
+/// many, if they wait.
+pub const STREAM_BYTES: usize = 200_000;
 /// How many batches a carrier may hold without having dispersed them.
 pub const MOST_QUEUED: usize = 2;
 /// Full batches that are uploading at once to one carrier.
@@ -156,9 +159,6 @@ pub const SMALL_BATCHES_FOR: Duration = Duration::from_secs(60);
 pub const SLOWEST_UPLOAD: f64 = 4000.0;
 /// Batches are spaced so that about this many are unanswered, since a full window would stop all sending.
 pub const BATCHES_PER_SAVE: u32 = 24;
-/// Once the oldest batch has waited this long, only half of the window is used. The rest is then free
-/// for the backlog when the stall ends.
-pub const STALL: Duration = Duration::from_secs(5);
 /// Full batches are never spaced further than this.
 pub const BACKLOG_SPACING: Duration = Duration::from_millis(10);
 /// The longest pause between batches that a validator's advice can bring about.

@@ -150,6 +150,7 @@ impl Pool {
             standing.speed = advice.speed.map(|it| (it, now));
         }
         stream.note_heard(now);
+        self.upload_times.note_heard(now);
         Some(stream.validator)
     }
 

@@ -128,7 +128,9 @@ impl Stream {
             if let Some(on_the_way) = upload.on_the_way {
                 self.note_round_trip(now - upload.sent_at);
                 let time = (now - upload.sent_at).saturating_sub(upload.way);
-                times.measure(now, self.validator, on_the_way, time);
+                if !times.has_paused_since(upload.sent_at) {
+                    times.measure(now, self.validator, on_the_way, time);
+                }
                 self.warm_bytes = self.warm_bytes.max(on_the_way);
             }
         }

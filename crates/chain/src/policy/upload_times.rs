@@ -28,9 +28,25 @@ pub struct UploadTimes {
     quickest: Option<f64>,
     /// The bytes that those have lately received, and when they said so.
     arrivals: VecDeque<(Duration, u64)>,
+    /// When any carrier was last heard, and when that last ended a silence of all.
+    heard_at: Duration,
+    resumed_at: Duration,
 }
 
 impl UploadTimes {
+    pub fn note_heard(&mut self, now: Duration) {
+        if self.heard_at + HEARD_EVERY < now {
+            self.resumed_at = now;
+        }
+        self.heard_at = now;
+    }
+
+    /// Whether no carrier at all was heard for a while after `time`. The gateway's own machine has
+    /// then stood still, and an upload of that time shows nothing of any link.
+    pub fn has_paused_since(&self, time: Duration) -> bool {
+        time < self.resumed_at
+    }
+
     /// Notes that so many `bytes` have needed some `time` to reach `validator`.
     pub fn measure(&mut self, now: Duration, validator: ValidatorId, bytes: usize, time: Duration) {
         if bytes < LEAST_MEASURED_BYTES {
@@ -83,11 +99,28 @@ impl UploadTimes {
     }
 
     /// How many bytes may wait for the gateway's own link. That is at least as quick as any upload,
-    /// and as all of them together.
+    /// and as all of them together. One that is far quicker than usual was a burst, or badly timed.
     pub fn own_queue_bytes(&self, now: Duration) -> f64 {
         let recent = self.arrivals.iter().filter(|(at, _)| now < *at + OWN_QUEUE);
         let first = (UPLOADS * FIRST_UPLOAD_BYTES) as f64;
-        let by_one = self.quickest.map_or(first, |it| OWN_QUEUE.as_secs_f64() / it);
+        let by_one =
+            self.quickest.map_or(first, |it| OWN_QUEUE.as_secs_f64() / it.max(self.usual / 2.0));
         by_one.max(recent.map(|(_, bytes)| *bytes as f64).sum())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_lucky_upload_on_a_collapsed_link_makes_no_room_for_a_second_stream() {
+        let (mut times, now) = (UploadTimes::default(), Duration::from_secs(20));
+        let uploads = [(110_000, 339), (78_000, 761), (36_000, 12)];
+        for (validator, (bytes, ms)) in (1..).map(ValidatorId).zip(uploads) {
+            times.measure(now, validator, bytes, Duration::from_millis(ms));
+        }
+        times.review(now, ValidatorId(0));
+        assert!(times.own_queue_bytes(now) < 2.0 * STREAM_BYTES as f64);
     }
 }

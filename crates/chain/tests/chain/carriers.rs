@@ -497,7 +497,6 @@ fn any_fault_of_two_carriers_costs_a_large_firm_with_a_device_one_hedge() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn any_fault_of_two_carriers_that_boast_costs_a_large_firm_one_hedge() {
     let (bytes_per_s, pace, delay) = (NonZeroU32::MAX, Duration::ZERO, Duration::ZERO);
     for (fault, most) in FAULTS {
@@ -509,7 +508,7 @@ fn any_fault_of_two_carriers_that_boast_costs_a_large_firm_one_hedge() {
         firm.run(seconds(3));
         firm.set([0, 1], fault);
         let waits = [firm.run(seconds(5)), firm.run(seconds(3))];
-        assert!(waits[0] <= ms(most + 600) && waits[1] <= ms(1100), "known issue: {waits:?}");
+        assert!(waits[0] <= ms(most + 600) && waits[1] <= ms(1100), "{waits:?}");
         firm.assert_no_takeover();
     }
 }
