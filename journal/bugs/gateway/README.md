@@ -151,3 +151,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)
 - [`tidelog dev` refused payments after an upgrade](dev-after-an-upgrade.md)
 - [gRPC's questions about a key had no time limit](grpc-question-without-a-limit.md)
+- [An untested thin lane stopped a large firm](a-thin-lane-stopped-a-large-firm.md)
+- [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)

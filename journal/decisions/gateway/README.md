@@ -18,6 +18,7 @@ How an application's payment counts once, and how its gateway gets it ordered qu
 **Choosing validators**
 
 - A gateway [chooses a carrier for each batch, and hedges a late one](choosing-and-hedging.md) at a second carrier. It chooses by [the time at which it predicts each carrier to finish](a-predicted-finish.md), and lets [lanes that are about as good take turns](lanes-take-turns.md).
+- [Each batch is sized by its lane and by timed uploads](batches-sized-by-their-lanes.md), and up to 64 are unanswered.
 - Paused validators are no sign of a full uplink, so a gateway [works off the backlog of a stall](the-backlog-of-a-stall.md) at the speed of its links.
 
 **Secrets**
