@@ -153,3 +153,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [gRPC's questions about a key had no time limit](grpc-question-without-a-limit.md)
 - [An untested thin lane stopped a large firm](a-thin-lane-stopped-a-large-firm.md)
 - [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
+- [After a slow spell, a gateway kept to one payment a batch](one-payment-a-batch-after-a-slow-spell.md)

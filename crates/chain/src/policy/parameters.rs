@@ -141,8 +141,10 @@ pub const UPLOAD_GROWTH: usize = 4;
 pub const LEAST_UPLOAD_BYTES: usize = 32_000;
 /// A near lane may be given this much, however small its certified batches have been.
 pub const FIRST_NEAR_BYTES: usize = 1_000_000;
-/// A smaller upload is not timed, and so much of each time is taken for the work of the machines.
-pub const LEAST_MEASURED_BYTES: usize = 30_000;
+/// A smaller upload is not timed. No full batch is that small, so a size that timing has lowered
+/// can rise again.
+pub const LEAST_MEASURED_BYTES: usize = LEAST_UPLOAD_BYTES / 2;
+/// So much of each upload's time is taken for the work of the machines.
 pub const UPLOAD_NOISE: Duration = Duration::from_millis(10);
 /// An upload to an untried carrier is expected to take so many times as long as is usual.
 pub const UNTRIED_UPLOAD: f64 = 2.0;

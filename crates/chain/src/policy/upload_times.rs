@@ -26,6 +26,7 @@ pub struct UploadTimes {
     /// In seconds a byte, among the carriers other than home, which may be on the same machine.
     usual: f64,
     quickest: Option<f64>,
+    reviewed_at: Duration,
     /// The bytes that those have lately received, and when they said so.
     arrivals: VecDeque<(Duration, u64)>,
     /// When any carrier was last heard, and when that last ended a silence of all.
@@ -65,17 +66,20 @@ impl UploadTimes {
         self.arrivals.push_back((now, bytes));
     }
 
-    /// Finds the usual and the quickest time anew.
+    /// Finds the usual and the quickest time anew. Both fade while no upload is timed.
     pub fn review(&mut self, now: Duration, home: ValidatorId) {
         let within = |age: Duration| {
             let others =
                 self.measured.iter().filter(move |(id, it)| **id != home && now < it.at + age);
             others.map(|(_, it)| it.least)
         };
-        self.quickest = within(RECENT_UPLOADS).min_by(f64::total_cmp).or(self.quickest);
         let mut times = Vec::from_iter(within(MEMORY));
         times.sort_unstable_by(f64::total_cmp);
-        self.usual = times.get(times.len() / 2).copied().unwrap_or(self.usual);
+        let kept = kept_after(now - self.reviewed_at);
+        let former = self.quickest.map(|it| it * kept);
+        self.quickest = within(RECENT_UPLOADS).min_by(f64::total_cmp).or(former);
+        self.usual = times.get(times.len() / 2).copied().unwrap_or(self.usual * kept);
+        self.reviewed_at = now;
     }
 
     /// Whether any upload has been timed that has passed the gateway's own link.
@@ -93,7 +97,7 @@ impl UploadTimes {
     pub fn seconds_per_byte(&self, now: Duration, validator: ValidatorId) -> f64 {
         let untried = self.usual * UNTRIED_UPLOAD;
         self.measured.get(&validator).map_or(untried, |it| {
-            let kept = (-(now - it.at).div_duration_f64(MEMORY)).exp2();
+            let kept = kept_after(now - it.at);
             it.least * kept + untried * (1.0 - kept)
         })
     }
@@ -107,6 +111,11 @@ impl UploadTimes {
             self.quickest.map_or(first, |it| OWN_QUEUE.as_secs_f64() / it.max(self.usual / 2.0));
         by_one.max(recent.map(|(_, bytes)| *bytes as f64).sum())
     }
+}
+
+/// The share of a measured time that still counts at this `age`.
+fn kept_after(age: Duration) -> f64 {
+    (-age.div_duration_f64(MEMORY)).exp2()
 }
 
 #[cfg(test)]

@@ -397,6 +397,20 @@ fn a_gateway_behind_a_thin_link_fills_it_signs_late_and_hedges_nothing() {
     }
 }
 
+/// Slow uploads shrink batches to 32 KB, which payments of these sizes do not fill.
+#[test]
+fn batches_grow_again_after_a_slow_spell_whatever_the_size_of_a_payment() {
+    for bytes in [7000, 11_000, 14_000, 20_000, 29_000] {
+        let mut firm = Firm { load: (1, bytes), ..Firm::small() };
+        firm.world.link_bytes_per_s = 60_000.0;
+        firm.run(seconds(10));
+        firm.world.link_bytes_per_s = 50e6;
+        firm.load.0 = 200_000 / bytes;
+        firm.run(seconds(2));
+        assert_at_most(firm.run(seconds(2)), 900);
+    }
+}
+
 #[test]
 fn a_firm_gets_past_its_own_validator_on_a_link_that_has_room_only_for_plain_bytes() {
     let mut firm = Firm { load: (7, 10_000), ..Firm::new(10, 4, |_| ()) };
