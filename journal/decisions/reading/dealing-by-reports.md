@@ -80,5 +80,6 @@ Every poll worked out the deadline of each open request, twice. Driven alone wit
 
 - A link that falls to a tenth still holds its batches up for 1.5 to 2 s. The shard's estimate takes 3 s to follow, and its batches are dealt again one by one.
 - A mirror that is over 8 s behind gets no notices and asks blindly, and then kept 78%.
-- `shards-32` was not run on a quiet machine with these changes.
+- **`shards-32` still misses its bound, against the model's forecast.** On a separate machine of 32 cores, the payee's p99 was 2,351, 2,175 and 2,127 ms, and saving's 1,183, 867 and 659, with 7, 5 and 1% of the processors stolen. The old code did not run beside it. [Its earlier runs](payees-that-keep-up.md) had 1,663 to 2,223, so this may be worse.
+  The model has neither the dead and restarted shards, nor their repairs, nor the paused coordinator, nor the payee. One suspect is that a restarted shard reports 4 MB a second before its connections are up, where the old dealer assumed 0.5. Another is the payee's way round a dead shard. The payee's waits in each second would tell them apart.
 - In `liars-128` the payee still had a p99 of 4.1 s, where saving had 2.1 s and the second mirror 0.9 s. The rest is not traced.
