@@ -107,3 +107,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [`fsck` passed harmless damage that no power cut can leave](fsck-and-harmless-damage.md)
 - [`fsck` said that data was lacking after it had been restored](fsck-after-a-restoration.md)
 - [`fsck` stopped at a pack that it could not read](fsck-stopped-at-a-pack.md)
+- [A mirror's bucket never advanced if it took fewer than four uploads at once](four-packs-at-a-tight-bucket.md)

@@ -31,4 +31,5 @@ An empty mirror with a budget of 64 MB fetched 400 transactions of 500 KB from f
 
 ## What it costs
 
-A step holds up to four packs in memory in place of one, which is 12 MB more. If one put of four fails, the other three are made again at the next try.
+A step holds up to four packs in memory in place of one, which is 12 MB more. If one put of four fails, those behind it are made again at the next try.
+At first all four were, and again at once, so [a bucket that takes fewer never advanced](../../bugs/storage/four-packs-at-a-tight-bucket.md).

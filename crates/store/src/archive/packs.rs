@@ -24,6 +24,7 @@ use super::{
     catalogue::{Catalogue, Entry},
     name::{FOLDER_SLOTS, PackName, PackPath, Section, slots_of_folder},
     ownership::{OwnFrames, Ownership},
+    together::Together,
 };
 use crate::{
     Result, Settings,
@@ -95,7 +96,7 @@ pub(crate) struct Packs {
     files: Files,
     cached: Mutex<Cached>,
     /// How many packs are put or read back at once. A validator's votes share its link, so it has one.
-    pub(super) at_once: usize,
+    pub(super) together: Together,
 }
 
 struct Cached {
@@ -132,7 +133,13 @@ impl Packs {
         let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
         let cached =
             Cached { listings, packs, changes: 0, changed: VecDeque::new(), uploaded: 0 }.into();
-        Ok(Self { access, catalogue, files: files.clone(), cached, at_once })
+        Ok(Self {
+            access,
+            catalogue,
+            files: files.clone(),
+            cached,
+            together: Together::at_most(at_once),
+        })
     }
 
     /// The value at `slot`. `None` means that the archive answered, and has no good copy but in packs that are

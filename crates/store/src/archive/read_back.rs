@@ -12,7 +12,6 @@ use super::{
     catalogue::Entry,
     name::{PackPath, Section},
     packs::Packs,
-    together::together,
     upload::{ReadBack, Upload},
 };
 use crate::{
@@ -86,11 +85,13 @@ impl Packs {
                 let listed = BTreeSet::from_iter(listed.filter(is_listed));
                 (!listed.is_empty()).then_some((entry, listed))
             };
-            let next = Vec::from_iter(entries.by_ref().filter_map(with_listed).take(self.at_once));
+            let next = Vec::from_iter(
+                entries.by_ref().filter_map(with_listed).take(self.together.width()),
+            );
             if next.is_empty() {
                 break;
             }
-            let outcomes = together(&next, |(entry, _)| self.read_back(entry));
+            let outcomes = self.together.round(&next, |(entry, _)| self.read_back(entry));
             for ((entry, listed), outcome) in next.iter().zip(outcomes) {
                 let frames = match outcome {
                     Err(_) if self.access.fails_alone(&entry.path.to_string()) => None,

@@ -15,7 +15,6 @@ use super::{
     catalogue::{Entry, SlotSet},
     name::{FOLDER_SLOTS, PackName, PackPath, Section},
     packs::{Listing, Packs, packs_among},
-    together::together,
 };
 use crate::{Result, format::Draft};
 
@@ -88,25 +87,45 @@ impl Packs {
         read_back: ReadBack,
     ) -> Result<()> {
         self.refuse_while_in_the_way(upload)?;
-        let (packs, mut entries) = (upload.packs(wanted), Vec::new());
+        let mut entries = Vec::new();
+        let outcome = self.put_packs(upload, &upload.packs(wanted), read_back, &mut entries);
+        // A step that is sized for several puts at once may be too long ever to succeed whole. So
+        // what came before the failure counts, and the next try publishes it.
+        if outcome.is_err() && (entries.is_empty() || !self.together.is_ever_wide()) {
+            return outcome;
+        }
+        // An alarm that a reader has raised over one pack must not hold up the catalogue.
+        self.access.probe_reads();
+        outcome.and(self.catalogue.insert(&entries))?;
+        self.catalogue.publish()
+    }
+
+    /// Adds to `entries` those of the `packs` before the first that fails. A later one would leave
+    /// a gap behind the archive's end.
+    fn put_packs<T: Serialize + Sync>(
+        &self,
+        upload: &Upload<T>,
+        packs: &[Vec<(&Slot, &T)>],
+        read_back: ReadBack,
+        entries: &mut Vec<Entry>,
+    ) -> Result<()> {
         let folder_of = |pack: &[(&Slot, &T)]| upload.section.folder(*pack[0].0);
-        for packs in packs.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+        for mut packs in packs.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
             let folder = folder_of(&packs[0]);
             let listed = packs_among(&folder, &self.access.list_before_put(&folder)?);
             // While the catalogue cannot be written, the same packs would be put at every try.
             self.access.probe_reads();
             self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
-            for packs in packs.chunks(self.at_once) {
-                for entry in together(packs, |pack| self.put_pack(upload, pack, &listed, read_back))
-                {
+            while !packs.is_empty() {
+                let (next, later) = packs.split_at(self.together.width().min(packs.len()));
+                let put = |pack: &Vec<_>| self.put_pack(upload, pack, &listed, read_back);
+                for entry in self.together.round(next, put) {
                     entries.push(entry?);
                 }
+                packs = later;
             }
         }
-        // An alarm that a reader has raised over one pack must not hold up the catalogue.
-        self.access.probe_reads();
-        self.catalogue.insert(&entries)?;
-        self.catalogue.publish()
+        Ok(())
     }
 
     /// Thinning would come to a pack that has failed again, and upload all before it at each try.

@@ -53,6 +53,101 @@ fn a_mirror_puts_its_packs_and_reads_them_back_four_at_a_time() {
     assert_eq!(store.health().archive_alarm, None);
 }
 
+/// A server that refuses the calls for packs of the log for which `refuses` says so, given their
+/// method. The client does not repeat a call that is refused with this status.
+fn refusing_server(
+    refuses: impl Fn(&str) -> bool + Send + Sync + 'static,
+) -> (String, Arc<Objects>) {
+    let server = Arc::new(Objects::default());
+    let objects = server.clone();
+    let endpoint = serve(move |request| {
+        let (method, target) = request.line();
+        match target.contains("/tidelog/log/") && refuses(method) {
+            true => request.answer(403, ""),
+            false => objects.serve(request),
+        }
+    });
+    (endpoint, server)
+}
+
+/// Refuses a call of the `limited` method while so many others are under way.
+fn beyond(most: usize, limited: &'static str) -> impl Fn(&str) -> bool {
+    let busy = AtomicUsize::new(0);
+    move |method| {
+        if method != limited {
+            return false;
+        }
+        let is_refused = busy.fetch_add(1, SeqCst) >= most;
+        if !is_refused {
+            thread::sleep(Duration::from_millis(50));
+        }
+        busy.fetch_sub(1, SeqCst);
+        is_refused
+    }
+}
+
+fn mirror_at(endpoint: &str, disk: &Arc<MemoryDisk>, settings: Settings) -> Store {
+    let settings = Settings { me: Peer::Mirror(NodeId(9)), node: NodeId(9), ..settings };
+    Store::open(disk.clone(), Arc::new(bucket_at(endpoint)), settings).unwrap().0
+}
+
+/// The last slot of each pack of the log.
+fn pack_ends(objects: &Objects) -> Vec<u64> {
+    let packs = objects.all().into_keys().filter(|key| key.contains("/log/"));
+    packs.map(|key| key.split(['-', '.']).nth(1).unwrap().parse().unwrap()).collect()
+}
+
+/// Maintains the `store` until it `is_done`, and says whether 20 tries to copy were enough.
+fn maintain_until(store: &Store, is_done: impl Fn() -> bool) -> bool {
+    (0..1000).any(|_| {
+        _ = store.maintain(Maintenance::Archive);
+        _ = store.maintain(Maintenance::UnreadablePacks);
+        is_done()
+    })
+}
+
+/// Whether a mirror copies 20 slots, each in a segment of its own, to a server that `refuses` some.
+fn copies_a_backlog(refuses: impl Fn(&str) -> bool + Send + Sync + 'static) -> bool {
+    let ((endpoint, objects), history) = (refusing_server(refuses), History::of(10, 20_000));
+    let settings = Settings { log_budget: None, segment_bytes: 16_000, ..settings() };
+    let store = mirror_at(&endpoint, &Arc::new(MemoryDisk::new(0)), settings);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    (0..20).for_each(|slot| store.log().append(&history.entries(slot..slot + 1)).unwrap());
+    maintain_until(&store, || pack_ends(&objects).into_iter().eq(0..20))
+}
+
+#[test]
+fn a_mirror_catches_up_with_a_bucket_that_takes_fewer_puts_at_once() {
+    for most in 1..4 {
+        assert!(copies_a_backlog(beyond(most, "put")), "{most} at once");
+    }
+}
+
+#[test]
+fn a_mirror_keeps_the_packs_that_it_put_before_one_failed() {
+    let puts = AtomicUsize::new(0);
+    assert!(copies_a_backlog(move |method| method == "put" && puts.fetch_add(1, SeqCst) % 5 == 4));
+}
+
+#[test]
+fn a_bucket_that_takes_one_read_at_a_time_gets_few_second_copies() {
+    let ((endpoint, objects), history) =
+        (refusing_server(beyond(1, "get")), History::of(12, 20_000));
+    let disk = Arc::new(MemoryDisk::new(0));
+    let settings = Settings { log_budget: None, segment_bytes: 100_000, ..settings() };
+    let store = mirror_at(&endpoint, &disk, settings);
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    for slot in 0..24 {
+        store.log().append(&history.entries(slot..slot + 1)).unwrap();
+        assert!(maintain_until(&store, || pack_ends(&objects).contains(&slot)));
+    }
+    drop(store);
+    let store = mirror_at(&endpoint, &disk, Settings { log_budget: Some(200_000), ..settings });
+    assert!(maintain_until(&store, || store.log().thinned_below() >= Slot(14)));
+    let ends = pack_ends(&objects);
+    assert!(ends.len() <= 24 + 3, "{ends:?}");
+}
+
 #[test]
 fn of_two_validators_that_find_a_prefix_empty_only_one_gets_it() {
     let (server, two_puts) = (Arc::new(Objects::default()), Barrier::new(2));
