@@ -76,10 +76,24 @@ Mirrors without shards gained nothing from the new rounds. In `drop-128` the sec
 In `drop-128` and `giant-128` such a mirror's retrieval thread took 38 to 43% of a core, its mesh 39 to 44%, and judging and writing 45 to 67%. Only the last can use more than one core. With the new rounds the retrieval thread took 45 to 49%.
 Every poll worked out the deadline of each open request, twice. Driven alone with 128 sources, 2,300 answers and 4,000 polls a second, the policy took 20% of a core. It now looks only at sources whose oldest request could be late, and takes 4% for the same decisions. The rate of polls is our assumption, and this came after the run at full size.
 
+## A restarted shard's first pace
+
+A restarted shard reports 4 MB a second before its connections are up, where the old dealer assumed 0.5. We suspected that of the miss in `shards-32`.
+So [the dealer's own model was given](dealing-by-reports-faults.patch) that scenario's load and links, with one shard dead from 20 to 40 s and another at a tenth from 45 to 60 s. The restarted one downloads nothing for a while. The cells have the ms from a block until its slots are retrieved in order, over three seeds.
+
+| it connects after | longest around the restart, at 4 MB/s | at 0.5 MB/s | p99 of the run, at 4 MB/s | at 0.5 MB/s |
+| --- | --- | --- | --- | --- |
+| 0 s | 280 to 320 | 245 | 515 to 530 | 490 to 550 |
+| 1 s | 765 to 785 | 745 to 805 | 585 to 600 | 550 to 590 |
+| 3 s | 770 to 785 | 755 to 805 | 715 to 725 | 640 to 675 |
+
+The low pace gains at most 75 ms of the p99, and nothing of the longest wait behind a shard that is slow to connect. It is still dealt some batches, and the log waits for the first of them. So it was not put back.
+The death cost up to 680 ms, and the thin link 750 to 820. This model has no validators, TCP or payee, and its estimate follows a link in a second, so it does not clear the dealer.
+
 ## What is left
 
 - A link that falls to a tenth still holds its batches up for 1.5 to 2 s. The shard's estimate takes 3 s to follow, and its batches are dealt again one by one.
 - A mirror that is over 8 s behind gets no notices and asks blindly, and then kept 78%.
 - **`shards-32` still misses its bound, against the model's forecast.** On a separate machine of 32 cores, the payee's p99 was 2,351, 2,175 and 2,127 ms, and saving's 1,183, 867 and 659, with 7, 5 and 1% of the processors stolen. The old code did not run beside it. [Its earlier runs](payees-that-keep-up.md) had 1,663 to 2,223, so this may be worse.
-  The model has neither the dead and restarted shards, nor their repairs, nor the paused coordinator, nor the payee. One suspect is that a restarted shard reports 4 MB a second before its connections are up, where the old dealer assumed 0.5. Another is the payee's way round a dead shard. The payee's waits in each second would tell them apart.
+  That model has neither the dead and restarted shards, nor their repairs, nor the paused coordinator, nor the payee. [The first suspect](#a-restarted-shards-first-pace) explains little. Another is the payee's way round a dead shard. The payee's waits in each second would tell.
 - In `liars-128` the payee still had a p99 of 4.1 s, where saving had 2.1 s and the second mirror 0.9 s. The rest is not traced.
