@@ -52,6 +52,7 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [Review of the readers' and the export's fixes](breaking-the-readers-and-the-export.md) | Readers of periods and behind a balancer were never told to discard. Five of six finds are mended. |
 | [Attacking the fixes to paying](breaking-the-fixes-to-paying.md) | No key was paid twice, but five regressions lost or held up pending payments. |
 | [Three independent tests of 0.4.0](three-tests-of-0.4.0.md) | Independent tests of the core, the clients and the operator's tools found ten new bugs. |
+| [Testing tails, the seal's memory and the audit log's shares](testing-tails-and-the-seals-memory.md) | The fixes had brought six regressions, and had left five variants. |
 | [A test of the fixes of the stores and the witness](breaking-the-stores-and-the-witness.md) | A moved witness still forked the log in three ways, and two paths still deleted a last copy. |
 | [Testing the fixes to statements, offline reads and the export's late check](breaking-statements-and-offline-reads.md) | A fix had let a false statement verify, and an export went on behind a false row. |
 | [Attacking the fixes to the validators' protocol](breaking-the-protocols-fixes.md) | Wrong clocks could still move the time, and a leaver could still log twice. |

@@ -78,6 +78,25 @@ def test_each_request_has_the_last_pages_tail_and_what_was_discarded_at_another_
     assert asked == [(tail, ["0"]) for tail in [None, ["tail 0"], ["tail 1"], None]]
 
 
+def test_a_gateway_of_the_last_release_is_asked_without_the_tail_and_the_next_gets_it() -> None:
+    served = []
+
+    def answer(path: str) -> list[bytes]:
+        query = parse_qs(urlsplit(path).query)
+        start = int(query["from"][0])
+        if (is_old := start == 1) and "tail" in query:
+            detail = b'{"detail": "there is no parameter `tail`; this path takes from"}'
+            return [b"HTTP/1.1 400 Bad Request\r\n\r\n", detail]
+        served.append(query.get("tail"))
+        page = {"entries": [{"slot": start, "index": 0, "data": ""}], "next": start + 1}
+        tail = {} if is_old else {"tail": f"tail {start}"}
+        return [OK, json.dumps(page | tail | {"retrieved": 3}).encode()]
+
+    with http_port(answer) as address:
+        assert [it.slot for it in Gateway(address).read(topic="bob")] == [0, 1, 2]
+    assert served == [None, None, ["tail 0"]]
+
+
 def test_a_reader_without_view_keys_warns_and_a_client_finds_them_by_the_variable(
     local: Any, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -181,6 +181,8 @@ pub struct EntryReader {
     delivery: Option<Delivery>,
     unsigned: bool,
     needs_view_keys: bool,
+    /// It passes over the sealed payments of earlier slots.
+    first_opened: Slot,
     since: Option<Timestamp>,
     until: Option<Timestamp>,
     /// Whether the slots of those two have yet to be looked for.
@@ -233,6 +235,7 @@ impl EntryReader {
             delivery,
             names: HashMap::new(),
             needs_view_keys: source.topic.is_some(),
+            first_opened: Slot(0),
             unsigned,
             unjudged: None,
             stretch: None,
@@ -265,6 +268,13 @@ impl EntryReader {
     #[must_use]
     pub fn needing_view_keys(self) -> Self {
         Self { needs_view_keys: true, ..self }
+    }
+
+    /// Has it pass over the sealed payments before `slot`, which then need no view key. They still
+    /// count for a [tail](crate::Tail).
+    #[must_use]
+    pub fn opening_from(self, slot: Slot) -> Self {
+        Self { first_opened: slot, ..self }
     }
 
     /// For a read that continues no other, and so is not told of what has been refuted before it.
@@ -521,7 +531,9 @@ impl EntryReader {
                 Meaning::Payment(account, envelope) => {
                     Origin::Payer { name: self.name(account)?, account, envelope, disclosure: None }
                 }
-                Meaning::Sealed(account, sealed, Effect::Pays) => {
+                Meaning::Sealed(account, sealed, Effect::Pays)
+                    if position.slot >= self.first_opened =>
+                {
                     let name = self.name(account)?;
                     let opened = match self.needs_view_keys {
                         true => opener.open_wanted(position, account, &sealed)?,

@@ -147,10 +147,21 @@ pub struct Cursor {
     ahead: Ahead,
     /// From its last page's tail to the end of what it has read.
     seen: Seen,
+    /// What a request has begun to compare. Its retry goes on there, or might never get further.
+    comparison: Option<Comparison>,
     /// When a validator last named its prefix.
     told_at: Instant,
     /// Whether the present read has reached its end, rather than being cut short.
     has_ended: bool,
+}
+
+/// A read of the slots of an application's tail.
+struct Comparison {
+    /// That tail's first slot, and the client's last refutation when the read began.
+    began: (Slot, Option<Slot>),
+    seen: Seen,
+    /// Whether it has read all of that itself.
+    is_first_hand: bool,
 }
 
 impl Reads {
@@ -252,7 +263,7 @@ impl Reads {
         else {
             return Ok(());
         };
-        let known = {
+        let mut known = {
             let kept = self.kept.lock();
             let cursors = kept.iter().map(|(it, _)| it).chain([&*cursor]);
             let seen =
@@ -260,13 +271,24 @@ impl Reads {
             seen.filter(|it| it.slots().contains(&from)).max_by_key(|it| it.slots().end).cloned()
         };
         // What a cursor has seen may have been refuted since, so only a new read finds a difference.
-        for mut seen in known.into_iter().chain([Seen::none(from)]) {
-            let read = self.client.read_tail(topic.clone(), &mut seen, until).await;
+        loop {
+            let (began, known) = ((from, self.client.last_refuted()), known.take());
+            cursor.comparison.take_if(|it| it.began != began);
+            let Comparison { seen, .. } = cursor.comparison.get_or_insert_with(|| {
+                let is_first_hand = known.is_none();
+                Comparison { began, seen: known.unwrap_or(Seen::none(from)), is_first_hand }
+            });
+            let read = self.client.read_tail(topic.clone(), seen, until).await;
             cursor.check_delivered().and(read.map_err(Refusal::from))?;
+            let Comparison { mut seen, is_first_hand, .. } =
+                cursor.comparison.take().expect("it was just read");
             if seen.digest(from..until) == digest {
                 seen.forget_before(from);
                 cursor.seen.prepend(seen);
                 return Ok(());
+            }
+            if is_first_hand {
+                break;
             }
         }
         tracing::error!(slot = %from, "an application has other payments from this slot on than this gateway finds, so signers have lied together with a payer");
@@ -303,6 +325,7 @@ impl Reads {
             from,
             ahead: Ahead::nothing(from.slot),
             seen: Seen::none(from.slot),
+            comparison: None,
             told_at: Instant::now(),
             has_ended: false,
         })

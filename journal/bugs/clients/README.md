@@ -77,3 +77,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Tokens, TLS keys and passwords were taken from files that everybody could read](secrets-that-everybody-could-read.md)
 - [With its home down, a client sent nothing for a minute after a stall](all-validators-disbelieved.md)
 - [`read` printed Unicode's line separators as they were](unicode-line-separators-in-read.md)
+- [An export could not be moved past payments whose view key was lost](export-needed-a-lost-view-key.md)
+- [An upgraded exporter called honest rows refuted](export-called-honest-rows-refuted.md)
+- [The export did not watch the books of a deferred trigger](books-of-a-deferred-trigger.md)
+- [An adoption forgot the books (partly open)](an-adoption-forgot-the-books.md)
+- [The export went on without a trigger on its position](dropped-trigger-on-the-position.md)
+- [Python's follower ended at a gateway of 0.4.0](python-sent-a-tail-to-an-old-gateway.md)
+- [The manual's command made a token file that was refused](the-manual-made-an-open-token-file.md)
+- [The export went on behind an unlogged table that a failover had emptied](a-failover-emptied-an-unlogged-table.md)

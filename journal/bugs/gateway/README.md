@@ -154,3 +154,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An untested thin lane stopped a large firm](a-thin-lane-stopped-a-large-firm.md)
 - [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
 - [After a slow spell, a gateway kept to one payment a batch](one-payment-a-batch-after-a-slow-spell.md)
+- [An application was refused for its share of an audit disk that was mostly empty](rotation-did-not-end-the-ration.md)
+- [A rationed application still filled the audit disk with its refusals](refusals-took-the-last-ninth.md)

@@ -9,6 +9,7 @@ from urllib.parse import urlencode
 
 from .entries import Counted, warn_of_no_keys
 from .envelopes import SignedPayment, Unreadable
+from .errors import Refused
 from .port import PAUSE_SECONDS, Port
 from .times import in_rfc_3339, times_of
 from .untrusted import Json
@@ -100,9 +101,16 @@ class Pager:
         self._slot = min(before.retrieved, *slots)
 
     def _advance(self, **more: str) -> _Page:
-        held = {"discarded": self._discarded, "tail": self._tail}
-        page = self._page({"from": self._slot, **self._terms, **held, **more})
-        self._slot, self._tail = page.next, page.tail
+        query = {"from": self._slot, **self._terms, "discarded": self._discarded, **more}
+        try:
+            page = self._page({**query, "tail": self._tail})
+            self._tail = page.tail
+        except Refused as refusal:
+            if "there is no parameter `tail`" not in refusal.detail:
+                raise
+            # This gateway has 0.4.0. The tail is kept for the next one that can compare it.
+            page = self._page(query)
+        self._slot = page.next
         # A gateway that has refuted nothing names no slot, and the next page may be another's.
         if page.discarded is not None:
             self._discarded = page.discarded

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidelog_client::{Client, Entries, EntryReader, Error, ForkWatch, Landmark, Select, Stretch};
+use tidelog_core::Slot;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -23,6 +24,8 @@ pub struct Feed {
     /// It verifies pages on another thread, so that the database never waits for that. Dropping it ends the read.
     _reader: JoinSet<()>,
     client: Client,
+    /// Earlier slots are read only for their [tail](super::tail), and lack their sealed payments.
+    first: Slot,
     pub rows: Rows,
     bytes: usize,
     pub has_new_request: bool,
@@ -37,11 +40,12 @@ struct NextPage {
 }
 
 impl Feed {
-    /// Starts a read that must continue the log of `landmark`.
-    pub fn new(client: &Client, select: Select, landmark: Option<Landmark>) -> Self {
+    /// Starts a read that must continue the log of `landmark`, for the rows from `first` on.
+    pub fn new(client: &Client, select: Select, first: Slot, landmark: Option<Landmark>) -> Self {
         let rows = Rows::none(select.from, client);
         let mut forks = client.fork_watch(landmark, select.follow);
-        let mut reader = client.entries(select).needing_view_keys().keeping_tails();
+        let mut reader =
+            client.entries(select).needing_view_keys().opening_from(first).keeping_tails();
         let (sender, pages) = mpsc::channel(1);
         let _reader = JoinSet::from_iter([async move {
             while let Ok(room) = sender.reserve().await {
@@ -49,7 +53,7 @@ impl Feed {
             }
         }]);
         let client = client.clone();
-        Self { pages, _reader, rows, client, bytes: 0, has_new_request: false, ended: false }
+        Self { pages, _reader, first, rows, client, bytes: 0, has_new_request: false, ended: false }
     }
 
     pub fn wants_more(&self) -> bool {
@@ -82,6 +86,7 @@ impl Feed {
         let seen = self.rows.seen.clone();
         let empty = Rows { seen, ..Rows::none(self.rows.next, &self.client) };
         self.bytes = 0;
+        self.rows.from = self.rows.from.max(self.first);
         (std::mem::replace(&mut self.rows, empty), self.ended)
     }
 }

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tidelog_verdict::lines::printable;
-use tokio_postgres::Transaction;
 use tokio_postgres::types::Type;
+use tokio_postgres::{Row, Transaction};
 
 use super::flaws::Flaw;
 use super::names::Names;
@@ -28,6 +28,10 @@ const REPLACED: &str = "SELECT format('%I.%I', schema, name)
     JOIN pg_namespace ON nspname = schema::name
     JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = name::name AND pg_class.oid <> id
     LIMIT 1";
+/// The tables that now have the names `$1` and `$2`.
+const NAMED: &str = "SELECT schema, name, pg_class.oid FROM unnest($1, $2) AS books (schema, name)
+    JOIN pg_namespace ON nspname = schema::name
+    JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = name::name";
 const FILLED: &str = "SELECT id FROM unnest($1) AS id WHERE pg_relation_size(id) > 0";
 /// The lasting tables that this transaction has written, but for `$1`. Partitions come and go, and
 /// so do the tables in an extension's schema.
@@ -46,6 +50,9 @@ pub struct Memory {
     files: BTreeMap<u32, u32>,
     /// The tables that triggers have written, each with its schema, its name and its object id.
     books: Vec<(String, String, u32)>,
+    /// See [`Catalogue::started`].
+    #[serde(default)]
+    started: i64,
 }
 
 impl Memory {
@@ -77,7 +84,7 @@ impl Memory {
             flaw(
                 true,
                 format!(
-                    "the table {table} has become empty around a restart of the server, as it does if \
+                    "the table {table} has become empty around a restart or a failover, as it does if \
                  it was unlogged in a crash\nremedy: run {adopt} with the first slot that your \
                  books lack. If you have emptied it yourself, that is the position's next_slot"
                 ),
@@ -86,10 +93,11 @@ impl Memory {
             flaw(
                 false,
                 format!(
-                    "a trigger for INSERT has been dropped from {} or a partition, so rows would not be \
-                 booked\nremedy: create it again. To go on without, run {adopt} with the position's \
-                 next_slot, and name the trigger with --without-trigger",
-                    names.rows
+                    "a trigger for INSERT has been dropped from {} or a partition, or one for UPDATE \
+                     from {}, so rows would not be booked\nremedy: create it again. To go on without, \
+                     run {adopt} with the position's next_slot, and name the trigger with \
+                     --without-trigger",
+                    names.rows, names.position
                 ),
             )
         } else {
@@ -120,6 +128,8 @@ impl Memory {
         catalogue: &Catalogue,
         names: &Names,
     ) -> Result<Option<String>> {
+        let has_failed_over =
+            std::mem::replace(&mut self.started, catalogue.started) != catalogue.started;
         let mut rewritten = Vec::new();
         self.files.retain(|id, file| {
             let Some(&now) = catalogue.files.get(id) else { return false };
@@ -132,17 +142,31 @@ impl Memory {
         let select = EMPTIED.replace('@', &names.position);
         for row in transaction.query_typed(&select, &[(&rewritten, Type::OID_ARRAY)]).await? {
             self.files.remove(&row.try_get(0)?);
-            if row.try_get(2)? {
+            if has_failed_over || row.try_get(2)? {
                 return Ok(Some(shown(row.try_get(1)?)));
             }
         }
         Ok(None)
     }
 
-    /// That of tables which an operator has just vouched for.
-    pub async fn new(transaction: &Transaction<'_>, catalogue: &Catalogue) -> Result<Self> {
+    /// That of tables which an operator has just vouched for, and for the `books` with them.
+    pub async fn new(
+        transaction: &Transaction<'_>,
+        catalogue: &Catalogue,
+        books: Vec<(String, String)>,
+    ) -> Result<Self> {
+        let (schemas, tables): (Vec<_>, Vec<_>) = books.into_iter().unzip();
+        let values = [(&schemas as _, Type::TEXT_ARRAY), (&tables as _, Type::TEXT_ARRAY)];
+        let books = transaction.query_typed(NAMED, &values).await?;
+        let books = books.iter().map(book).collect::<Result<_>>()?;
         let inserts = catalogue.inserts.clone();
-        Self { inserts, ..Self::default() }.extend(transaction, catalogue).await
+        Self { inserts, books, started: catalogue.started, ..Self::default() }
+            .extend(transaction, catalogue)
+            .await
+    }
+
+    pub fn names_of_books(&self) -> Vec<(String, String)> {
+        self.books.iter().map(|(schema, name, _)| (schema.clone(), name.clone())).collect()
     }
 
     /// Adds what the rows of this `transaction` have filled, and what their triggers have written.
@@ -158,18 +182,28 @@ impl Memory {
         let empty = catalogue.files.keys().filter(|it| !self.files.contains_key(it));
         let empty = Vec::from_iter(empty.copied());
         let own = [catalogue.tables_of_rows(), vec![catalogue.position]].concat();
-        let (filled, written) = tokio::join!(
+        let has_triggers = !catalogue.triggers.is_empty();
+        // Deferred triggers would otherwise write only in the commit, where nothing sees it.
+        let fire = async {
+            match has_triggers {
+                true => transaction.batch_execute("SET CONSTRAINTS ALL IMMEDIATE").await,
+                false => Ok(()),
+            }
+        };
+        let (fired, filled, written) = tokio::join!(
             biased;
+            fire,
             select(FILLED, !empty.is_empty(), empty),
-            select(WRITTEN, !catalogue.triggers.is_empty(), own)
+            select(WRITTEN, has_triggers, own)
         );
+        fired?;
         for row in filled? {
             let id = row.try_get(0)?;
             self.files.extend(catalogue.files.get(&id).map(|file| (id, *file)));
         }
         // A name that has got another table meanwhile is then there twice, and stops the next write.
         for row in written? {
-            let book = (row.try_get(0)?, row.try_get(1)?, row.try_get(2)?);
+            let book = book(&row)?;
             if !self.books.contains(&book) {
                 self.books.push(book);
             }
@@ -181,6 +215,10 @@ impl Memory {
     pub fn seal(&self, catalogue: &Catalogue) -> Result<String> {
         Ok(format!("{} {}", catalogue.seal(), serde_json::to_string(self)?))
     }
+}
+
+fn book(row: &Row) -> Result<(String, String, u32)> {
+    Ok((row.try_get(0)?, row.try_get(1)?, row.try_get(2)?))
 }
 
 fn shown(name: &str) -> String {

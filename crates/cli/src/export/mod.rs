@@ -291,7 +291,7 @@ impl Export<'_> {
     }
 
     fn feed(&self, position: &Written) -> Feed {
-        Feed::new(self.client, self.select(position.resume), position.landmark)
+        Feed::new(self.client, self.select(position.resume), position.next, position.landmark)
     }
 
     fn select(&self, from: Slot) -> Select {

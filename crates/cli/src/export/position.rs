@@ -51,15 +51,20 @@ impl fmt::Display for Refuted {
 }
 
 /// What is known of the end of the rows. The column `landmark` has it as one object in JSON.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     #[serde(flatten)]
     pub landmark: Option<Landmark>,
-    #[serde(skip_serializing_if = "Option::is_none")]
+    /// A member `unsettled` has a digest of another kind, and is passed over.
+    #[serde(rename = "unsettled_payments", skip_serializing_if = "Option::is_none")]
     pub unsettled: Option<Tail>,
     /// Unlike a broken seal, this outlasts whatever else breaks the seal, and comes back in a dump.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub refuted_from: Option<Slot>,
+    /// The schema and name of each table that triggers have written, for the next seal's
+    /// [memory](super::memory).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub books: Vec<(String, String)>,
 }
 
 impl Evidence {

@@ -54,11 +54,14 @@ pub struct Catalogue {
     /// The server, the position's name, and the two tables with their guards.
     head: String,
     partitions: Vec<Partition>,
-    /// How many of the owner's triggers for `INSERT` each table of rows has. Those that call an
-    /// extension's function are a tool's, such as `pg_repack`.
+    /// How many of the owner's triggers a write fires on each table: those for `UPDATE` of the
+    /// position, and for `INSERT` of rows. Those that call an extension's function are a tool's,
+    /// such as `pg_repack`.
     pub inserts: BTreeMap<u32, i64>,
-    /// The file of each, unless it is partitioned.
+    /// The file of each table of rows, unless it is partitioned.
     pub files: BTreeMap<u32, u32>,
+    /// When the server started, in milliseconds, which tells it from a promoted standby.
+    pub started: i64,
     /// The owner's enabled triggers, which a restore must bring back.
     pub triggers: Vec<String>,
 }
@@ -97,16 +100,18 @@ impl Catalogue {
                      AND NOT tgisinternal AND tgenabled <> 'D'
                      AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}') ORDER BY 1),
                  $1::regclass::oid, $2::regclass::oid,
-                 ARRAY(SELECT id FROM tables WHERE depth > 0 ORDER BY id),
-                 ARRAY(SELECT (SELECT count(*) FROM pg_trigger WHERE tgrelid = id AND tgtype & 4 <> 0
+                 ARRAY(SELECT id FROM tables ORDER BY id),
+                 ARRAY(SELECT (SELECT count(*) FROM pg_trigger WHERE tgrelid = id
+                         AND tgtype & CASE depth WHEN 0 THEN 16 ELSE 4 END <> 0
                          AND tgname NOT IN ('{STATEMENT_GUARD}', '{ROW_GUARD}')
                          AND NOT EXISTS (SELECT FROM pg_constraint
                              WHERE oid = tgconstraint AND contype <> 't')
                          AND NOT EXISTS (SELECT FROM pg_depend
                              WHERE classid = 'pg_proc'::regclass AND objid = tgfoid AND deptype = 'e'))
-                     FROM tables WHERE depth > 0 ORDER BY id),
-                 ARRAY(SELECT coalesce((SELECT relfilenode FROM pg_class WHERE oid = id), 0)
-                     FROM tables WHERE depth > 0 ORDER BY id)
+                     FROM tables ORDER BY id),
+                 ARRAY(SELECT coalesce((SELECT relfilenode FROM pg_class WHERE oid = id AND depth > 0), 0)
+                     FROM tables ORDER BY id),
+                 (extract(epoch FROM pg_postmaster_start_time()) * 1000)::bigint
              FROM ({PLACE}) AS position"
         );
         let tables = [(&names.position as _, Type::TEXT), (&names.rows as _, Type::TEXT)];
@@ -122,6 +127,7 @@ impl Catalogue {
             rows: row.try_get(5)?,
             head: row.try_get(0)?,
             partitions: partitions.collect(),
+            started: row.try_get(9)?,
             triggers: row.try_get(3)?,
         })
     }
@@ -308,6 +314,7 @@ mod tests {
             ),
             inserts: BTreeMap::new(),
             files: BTreeMap::new(),
+            started: 0,
             triggers: Vec::new(),
         };
         let sealed = catalogue(&[(22, "33.740")]);

@@ -126,7 +126,7 @@ impl Target {
         if let Some(flaw) = Flaw::find(&transaction, &catalogue, &self.table).await? {
             bail!(flaw.refusal);
         }
-        let seal = Memory::new(&transaction, &catalogue).await?.seal(&catalogue)?;
+        let seal = Memory::new(&transaction, &catalogue, evidence.books).await?.seal(&catalogue)?;
         catalogue.store(&transaction, &self.table, &seal).await?;
         transaction.commit().await?;
         let triggers = list(&catalogue.triggers);

@@ -134,7 +134,8 @@ impl Table<'_> {
     ) -> Result<Option<Written>> {
         self.check_source(&position)?;
         ensure!(position.version == VERSION, position.unsealed(self.names));
-        let (next, resume, evidence) = (position.next, position.resume(), position.evidence);
+        let (next, resume, evidence) =
+            (position.next, position.resume(), position.evidence.clone());
         if let Some(slot) = rows.verdict.and_then(|it| it.refutes(resume..next)) {
             return self.stop(transaction, evidence, slot.max(position.first)).await;
         }
@@ -199,7 +200,8 @@ impl Table<'_> {
         }
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(evidence.landmark));
         let unsettled = rows.seen.tail(resume..rows.next);
-        let text = Evidence { landmark, unsettled, refuted_from: None }.text()?;
+        let evidence = Evidence { landmark, unsettled, ..evidence };
+        let text = evidence.text()?;
         let [held, left_out] = [parties.held, parties.left_out].map(Vec::from_iter);
         let values = [
             (&end as _, Type::INT8),
@@ -214,7 +216,11 @@ impl Table<'_> {
             async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } },
             require_firing_role(&transaction)
         );
-        let ((), extended, ()) = (update?, memory?.seal(&catalogue)?, role?);
+        let ((), memory, ()) = (update?, memory?, role?);
+        let (extended, books) = (memory.seal(&catalogue)?, memory.names_of_books());
+        if books != evidence.books {
+            Evidence { books, ..evidence }.store(&transaction, self.names).await?;
+        }
         if extended != present {
             catalogue.store(&transaction, self.names, &extended).await?;
         }

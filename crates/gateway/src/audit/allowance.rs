@@ -32,6 +32,11 @@ impl Allowance {
         self.lines += 1;
         Some(std::mem::take(&mut self.omitted))
     }
+
+    /// Takes back a [count](Self::count) of so many `omitted`, whose line has no room.
+    pub fn omit(&mut self, omitted: u64) {
+        self.omitted += omitted + 1;
+    }
 }
 
 #[cfg(test)]

@@ -13,10 +13,10 @@ use tidelog_store::durable;
 /// Lines are synced without being asked for once so many bytes wait for that.
 const MOST_UNSYNCED_BYTES: usize = 1 << 20;
 
-/// Which file is open, and how much room its disk has.
+/// How often the file has been rotated, and how much room its disk has.
 #[derive(Clone, Copy)]
 pub struct Measure {
-    pub file: (u64, u64),
+    pub rotations: u64,
     pub free_bytes: u64,
 }
 
@@ -27,25 +27,34 @@ pub struct LogFile {
     /// What has been written since the last sync. After a failed one the kernel may have dropped
     /// that, and would not say so again.
     unsynced: Vec<u8>,
+    /// The file of the last write, and a length that it has had since.
+    last: ((u64, u64), u64),
+    rotations: u64,
 }
 
 impl LogFile {
     /// Makes the file if it is missing.
     pub fn open(path: PathBuf) -> io::Result<Self> {
-        Ok(Self { file: Some(open(&path)?), path, unsynced: Vec::new() })
+        let file = open(&path)?;
+        let last = (identity(file.metadata()?), 0);
+        Ok(Self { file: Some(file), path, unsynced: Vec::new(), last, rotations: 0 })
     }
 
     /// Appends all of `lines`, or leaves nothing of them.
     pub fn append(&mut self, lines: &[&[u8]], must_sync: bool) -> io::Result<()> {
         let mut file = self.named_file()?;
-        let start = file.metadata()?.len();
-        let bytes = self.unsynced.len() + lines.iter().map(|it| it.len()).sum::<usize>();
-        let syncs = must_sync || bytes > MOST_UNSYNCED_BYTES;
+        let (start, id) = file.metadata().map(|it| (it.len(), identity(it)))?;
+        // A truncated file keeps its inode, and a new one can get that of a deleted one.
+        self.rotations += u64::from(id != self.last.0 || start < self.last.1);
+        self.last = (id, start);
+        let bytes = lines.iter().map(|it| it.len()).sum::<usize>();
+        let syncs = must_sync || self.unsynced.len() + bytes > MOST_UNSYNCED_BYTES;
         let written = lines.iter().try_for_each(|it| file.write_all(it));
         let synced = if syncs && written.is_ok() { file.sync_data() } else { Ok(()) };
         let is_whole = (written.is_ok() && synced.is_ok()) || cut(&file, start).is_ok();
         self.file = (is_whole && synced.is_ok()).then_some(file);
         written.and(synced)?;
+        self.last.1 += bytes as u64;
         if syncs {
             self.unsynced.clear();
         } else {
@@ -59,7 +68,7 @@ impl LogFile {
         let file = self.file.as_ref()?;
         let volume = rustix::fs::fstatvfs(file).ok().filter(|it| it.f_blocks > 0)?;
         let free_bytes = volume.f_bavail.saturating_mul(volume.f_frsize);
-        Some(Measure { file: identity(file.metadata().ok()?), free_bytes })
+        Some(Measure { rotations: self.rotations, free_bytes })
     }
 
     /// Takes the file that has its name now. All that is unsynced is in that file.
@@ -110,6 +119,27 @@ fn open(path: &Path) -> io::Result<File> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_way_of_rotating_counts_once_and_a_reopened_file_does_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("audit");
+        let mut log = LogFile::open(path.clone()).unwrap();
+        let ways: [&dyn Fn() -> io::Result<()>; 3] = [
+            &|| fs::rename(&path, folder.path().join("audit.1")),
+            &|| fs::remove_file(&path),
+            &|| File::create(&path).map(drop),
+        ];
+        for (before, rotate) in (0..).zip(ways) {
+            log.append(&[b"short\n"], true).unwrap();
+            log.file = None;
+            log.append(&[b"short\n"], true).unwrap();
+            assert_eq!(log.rotations, before);
+            rotate().unwrap();
+            log.append(&[b"longer than all of the file before\n".as_slice(); 9], true).unwrap();
+            assert_eq!(log.rotations, before + 1);
+        }
+    }
 
     #[test]
     fn lines_whose_sync_has_failed_are_written_again_with_the_next() {

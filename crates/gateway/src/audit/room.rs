@@ -55,9 +55,9 @@ impl Room {
 
     pub fn update(&self, measure: Option<Measure>) {
         let State { measure: last, users, .. } = &mut *self.state.lock();
-        let Some(Measure { file, free_bytes }) = measure else { return };
-        let before = last.replace(Measure { file, free_bytes });
-        if before.is_some_and(|it| it.file != file) {
+        let Some(Measure { rotations, free_bytes }) = measure else { return };
+        let before = last.replace(Measure { rotations, free_bytes });
+        if before.is_some_and(|it| it.rotations != rotations) {
             users.clear();
         }
         // The alarm lasts until the application could write as much again as it has.
@@ -120,7 +120,7 @@ mod tests {
     fn a_flood_of_any_shape_takes_most_of_the_disk_and_leaves_the_others_a_ninth() {
         for (bytes, at_once) in [(500, 1), (500, 100_000), (900_000, 1), (900_000, 64)] {
             let room = Room::new(Gauge::default());
-            let mut disk = Measure { file: (0, 0), free_bytes: 90_000_000 };
+            let mut disk = Measure { rotations: 0, free_bytes: 90_000_000 };
             flood(&room, &mut disk, "flooder", bytes, at_once);
             assert!((10_000_000..11_000_000).contains(&disk.free_bytes), "{}", disk.free_bytes);
             assert!(room.is_short() && room.promise(&Some("other".into()), 8_000_000).is_some());
@@ -129,10 +129,10 @@ mod tests {
 
     #[test]
     fn a_rotation_or_more_room_ends_the_refusal_and_its_alarm() {
-        for (file, free_bytes) in [((0, 1), 1_000_000), ((0, 0), 9_000_000)] {
+        for (rotations, free_bytes) in [(1, 1_000_000), (0, 9_000_000)] {
             let room = Room::new(Gauge::default());
-            flood(&room, &mut Measure { file: (0, 0), free_bytes: 9_000_000 }, "flooder", 500, 1);
-            room.update(Some(Measure { file, free_bytes }));
+            flood(&room, &mut Measure { rotations: 0, free_bytes: 9_000_000 }, "flooder", 500, 1);
+            room.update(Some(Measure { rotations, free_bytes }));
             assert!(!room.is_short() && room.promise(&Some("flooder".into()), 500).is_some());
         }
     }

@@ -218,14 +218,21 @@ impl Subjects {
     }
 
     /// The lines of `fates`. A subject that is not `valid` has only been refused, and gets one only
-    /// within its caller's allowance.
+    /// within its caller's allowance, and its share of the disk.
     fn outcomes(&self, valid: &[bool], fates: impl IntoIterator<Item = Fate>) -> Vec<u8> {
         let told = self.all.iter().zip(fates).enumerate().filter_map(|(place, (subject, fate))| {
             if valid.get(place) == Some(&true) || fate.status.is_none() {
                 return Some((Cow::Borrowed(subject), fate));
             }
-            let omitted = Some(self.log().1.refusals.lock().count()?).filter(|it| *it > 0);
-            Some((Cow::Owned(subject.after(omitted)), fate))
+            let ((log, share), caller) = (self.log(), &self.trail.caller);
+            let omitted = share.refusals.lock().count()?;
+            let subject = subject.after(Some(omitted).filter(|it| *it > 0));
+            let bytes = || lines(caller, std::iter::once((&subject, fate))).len() as u64;
+            if log.room.as_ref().is_some_and(|it| it.promise(&caller.name, bytes()).is_none()) {
+                share.refusals.lock().omit(omitted);
+                return None;
+            }
+            Some((Cow::Owned(subject), fate))
         });
         lines(&self.trail.caller, told)
     }

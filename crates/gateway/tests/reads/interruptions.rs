@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::{StreamExt, future};
+use futures::{StreamExt, future, stream};
 use tidelog_client::{Options, Select};
 use tidelog_core::Slot;
 use tidelog_gateway::reads::{Cursor, Reads, Wanted};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
 use crate::mirrors::*;
@@ -123,4 +123,35 @@ async fn a_read_whose_sources_all_fail_in_any_way_at_any_slot_loses_nothing() {
         }
         assert_eq!(got, PAID, "{code} after {sound_pages} pages");
     }
+}
+
+#[tokio::test]
+async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
+    let paid = |key: u64| batch(&key.to_string(), TOPIC, "1");
+    let log = log_of((1..=40).map(|key| (paid(key), paid(key))));
+    let mirrors = [paged(&truth(&log)), paged(&truth(&log)), silent()];
+    let first = Reads::new(client(&log, mirrors, Options::default()).0);
+    let (mut cursor, mut next, mut tail) = (resume(&first, Slot(0)), Slot(0), None);
+    while next <= Slot(40) {
+        cursor.fill(1, false, Instant::now()).await.unwrap();
+        let page = cursor.page(1).unwrap().unwrap();
+        (next, tail) = (page.next.slot, page.tail);
+    }
+    let tail = tail.unwrap();
+
+    // Each request hangs after a few pages, as it seems to do on a thin link.
+    let slow = || -> Conduct {
+        let honest = paged(&truth(&log));
+        Box::new(move |id, request| honest(id, request).take(4).chain(stream::pending()).boxed())
+    };
+    let [one, two] = [(); 2].map(|()| two_faced(slow(), reporting(&truth(&log))));
+    let reads = Reads::new(client(&log, [one, two, silent()], Options::default()).0);
+    for _ in 0..300 {
+        let mut cursor = resume(&reads, next);
+        match timeout(Duration::from_millis(200), reads.compare(&mut cursor, &tail)).await {
+            Ok(outcome) => return outcome.unwrap(),
+            Err(_) => reads.keep(cursor),
+        }
+    }
+    panic!("each retry begins anew");
 }

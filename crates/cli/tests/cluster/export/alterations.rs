@@ -54,7 +54,8 @@ const REFUSED: &[(&str, &str, &str)] = &[
     (
         "CREATE TRIGGER t BEFORE UPDATE ON @_position FOR EACH ROW EXECUTE FUNCTION skip()",
         "has not stored",
-        "DROP TRIGGER t ON @_position",
+        "DROP TRIGGER t ON @_position;
+         CREATE TRIGGER t BEFORE UPDATE ON @_position FOR EACH ROW WHEN (false) EXECUTE FUNCTION skip()",
     ),
     ("CREATE RULE r AS ON INSERT TO @ DO ALSO NOTIFY books", "the rule r", "DROP RULE r ON @"),
     (
@@ -283,6 +284,37 @@ fn no_row_is_written_while_a_trigger_is_dropped() {
     adopt(&cluster, &postgres, next, &[]).unwrap_err();
     adopt(&cluster, &postgres, next, &["--without-trigger=book"]).unwrap();
     export(&cluster, &postgres, &[]);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn no_row_is_written_while_a_trigger_on_the_position_is_dropped() {
+    let (cluster, postgres) = partitioned();
+    let create = "CREATE TRIGGER moved AFTER UPDATE ON tidelog_position EXECUTE FUNCTION skip()";
+    postgres.query(create);
+    export(&cluster, &postgres, &[]);
+    postgres.query("DROP TRIGGER moved ON tidelog_position");
+    cluster.submit(0, "first");
+    assert!(refusal(&cluster, &postgres, &[]).contains("has been dropped"));
+    assert_eq!(booked(&postgres, "tidelog"), "");
+    postgres.query(create);
+    export(&cluster, &postgres, &[]);
+    assert_eq!(booked(&postgres, "tidelog"), "first");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn an_emptied_unlogged_table_stops_the_export_at_a_server_that_is_older_than_the_last_write() {
+    let (cluster, mut postgres) = partitioned();
+    cluster.submit(0, "first");
+    export(&cluster, &postgres, &[]);
+    postgres.query("ALTER TABLE part SET UNLOGGED");
+    postgres.kill();
+    postgres.start();
+    // A promoted standby has started before the position last moved.
+    postgres.query("SET tidelog.writing = on; UPDATE tidelog_position SET moved_at = now()");
+    postgres.query("ALTER TABLE part SET LOGGED");
+    assert!(refusal(&cluster, &postgres, &[]).contains("has become empty"));
 }
 
 #[test]

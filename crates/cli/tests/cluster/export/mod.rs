@@ -133,12 +133,18 @@ fn export_under_kills(
     postgres.start();
     create(cluster, &postgres, &[]);
     create(cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
-    // These make most kills fall after the COPY, or into the commit.
+    // These make most kills fall after the COPY, or into the commit. The exporter fires deferred
+    // triggers just before that, so one of them defers the sleep again.
     postgres.query(
         "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.03); RETURN NULL; END';
          CREATE TRIGGER dawdle AFTER INSERT ON tidelog EXECUTE FUNCTION dawdle();
-         CREATE CONSTRAINT TRIGGER dawdle AFTER UPDATE ON tidelog_position INITIALLY DEFERRED
+         CREATE TABLE commits ();
+         CREATE CONSTRAINT TRIGGER dawdle AFTER INSERT ON commits INITIALLY DEFERRED
              FOR EACH ROW EXECUTE FUNCTION dawdle();
+         CREATE FUNCTION postpone() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN SET CONSTRAINTS ALL DEFERRED; INSERT INTO commits DEFAULT VALUES; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER postpone AFTER UPDATE ON tidelog_position INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION postpone();
          CHECKPOINT",
     );
     let roles: [(&str, &[&str]); 3] = [

@@ -1,8 +1,11 @@
 //! A payer and two of three mirrors mislead an exporter, and the honest mirror is heard late.
 
+use tokio::task::block_in_place;
+
 use super::payers::rows;
 use super::postgres::Postgres;
 use super::{Exporter, adopt, adopt_as_they_are, create, export, refusal};
+use crate::gateway::harness::start_in;
 use crate::harness::until;
 use crate::mirrors::payees::Plot;
 use crate::signing::{Writer, payment};
@@ -188,4 +191,42 @@ fn a_false_row_is_found_wherever_the_position_has_been_moved_since() {
     plot.stop_lying();
     plot.hold_honest_mirror(false);
     assert_stopped_until_discarded(&plot, &postgres, slot);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+async fn a_tail_and_the_slots_that_a_move_skips_need_no_view_key() {
+    let plot = Plot::new();
+    let (cluster, postgres) = (&plot.cluster, Postgres::running(plot.cluster.spare_port()));
+    let flags = ["--topic", "payer-1", "--mirror", "mirror-4"];
+    create(cluster, &postgres, &flags[..2]);
+    let (_gateway, payer) = start_in(cluster, "outbox", 8, &[]);
+    plot.hold_honest_mirror(true);
+    payer.pay("exported", "?to=payer-1", "1").await;
+    export(cluster, &postgres, &flags);
+    assert!(postgres.query("SELECT landmark FROM tidelog_position").contains("unsettled"));
+    let skipped = payer.pay("skipped", "?to=payer-1", "2").await["slot"].as_u64().unwrap();
+
+    std::fs::remove_file(cluster.path(".tidelog/view.keys")).unwrap();
+    postgres.query("UPDATE tidelog_position SET parties = NULL, parties_left_out = NULL");
+    adopt(cluster, &postgres, skipped + 1, &[]).unwrap();
+    block_in_place(|| Writer::new(cluster, 1).extend(&[payment("clear", "payer-1", "3")]));
+    export(cluster, &postgres, &flags);
+    assert_eq!(rows(&postgres, "tidelog"), ["payer-0|exported||1", "payer-1|clear||3"]);
+    assert_eq!(postgres.query("SELECT parties_left_out FROM tidelog_position"), "{}");
+    plot.hold_honest_mirror(false);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_tail_with_the_earlier_kind_of_digest_refutes_no_row() {
+    let (plot, postgres) = honest_plot();
+    Writer::new(&plot.cluster, 0).extend(&[payment("early", "bravo", "5")]);
+    export(&plot.cluster, &postgres, BRAVO);
+    postgres.query(
+        "SET tidelog.writing = on; UPDATE tidelog_position
+         SET landmark = landmark::jsonb - 'unsettled_payments' || jsonb_build_object('unsettled',
+             jsonb_build_object('from', 0, 'until', next_slot, 'digest', repeat('0', 64)))",
+    );
+    export(&plot.cluster, &postgres, BRAVO);
 }

@@ -438,6 +438,45 @@ fn books_that_are_restored_alone_stop_the_export() {
 }
 
 #[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_of_a_deferred_trigger_are_watched_and_stay_so_through_adoptions() {
+    let (cluster, postgres) = bank();
+    postgres.query(
+        "DROP TRIGGER book ON tidelog; CREATE CONSTRAINT TRIGGER book AFTER INSERT ON tidelog
+             INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION book()",
+    );
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("TABLE wallet"), "1");
+    // No trigger writes the books between these restores.
+    for _ in 0..2 {
+        postgres.restore("--clean -t wallet");
+        assert!(refusal(&cluster, &postgres, &[]).contains("wallet, which your triggers write"));
+        adopt_as_they_are(&cluster, &postgres);
+        export(&cluster, &postgres, &[]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_that_are_replaced_before_a_trigger_was_seen_to_write_them_stop_the_export() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    // This is how a write of 0.4.0 leaves the position.
+    postgres.query(
+        "SET tidelog.writing = on; UPDATE tidelog_position
+         SET seal = split_part(seal, ' {', 1), landmark = landmark::jsonb - 'books'",
+    );
+    postgres.restore("--clean -t wallet");
+    let again = cluster.command(&["export", "--database", &postgres.address()]).output().unwrap();
+    assert!(!again.status.success(), "known issue: it goes on beside books that lack a payment");
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 #[ignore = "needs PostgreSQL: run checks/all"]
 fn books_whose_rows_are_loaded_again_in_place_stop_the_export() {

@@ -260,3 +260,22 @@ async fn an_application_that_retries_without_end_does_not_stop_the_others() {
     assert_eq!(insist(post("looping", "again")).await.0, 200);
     assert!(!is_alarmed().await);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root and mount, for a small disk"]
+async fn the_refusals_of_a_rationed_application_leave_the_others_their_room() {
+    let cluster = Cluster::running(4);
+    let _disk = SmallDisk::at(&cluster.path("small"), 1);
+    let list = ["looping", "billing"].map(|name| application(name, &["pay"]));
+    fs::write(cluster.path("list.toml"), list.concat()).unwrap();
+    let (_gateway, app) = start(&cluster, &["--applications=list.toml", "--audit-log=small/audit"]);
+    let key = "k".repeat(100);
+    let retry = || app.post(&key, "", "SECRET").bearer_auth("looping");
+    insist(retry()).await;
+    while submit(&app, "looping", &[key.as_str(); 10]).await.is_ok() {}
+    for _ in 0..600 {
+        send(retry()).await;
+    }
+    assert!(fs::metadata(cluster.path("small/audit")).unwrap().len() < 980_000);
+    assert_eq!(insist(app.post("other", "", "SECRET").bearer_auth("billing")).await.0, 200);
+}
