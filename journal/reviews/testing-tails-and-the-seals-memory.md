@@ -9,7 +9,7 @@ Each find was repeated, and passes without its trigger. The mends below have had
 | --- | --- |
 | [An export could not be moved past a lost view key.](../bugs/clients/export-needed-a-lost-view-key.md) | regression |
 | [Python's follower ended at a gateway of 0.4.0.](../bugs/clients/python-sent-a-tail-to-an-old-gateway.md) | regression |
-| [A payee with a long tail got no page after a restart.](../bugs/reading/a-long-tail-was-never-compared.md) | regression |
+| [A payee with a long tail got no page after a restart.](../bugs/reading/a-long-tail-was-never-compared.md) | regression, open over gRPC |
 | [An application was rationed on a mostly empty disk.](../bugs/gateway/rotation-did-not-end-the-ration.md) | regression |
 | [An upgraded exporter called honest rows refuted.](../bugs/clients/export-called-honest-rows-refuted.md) | regression |
 | [The manual made a token file that was refused.](../bugs/clients/the-manual-made-an-open-token-file.md) | regression |

@@ -1,4 +1,4 @@
-# A payee with a long tail got no page after its gateway's restart
+# A payee with a long tail got no page after its gateway's restart (partly open)
 
 **Found by** [an independent test, run by a model](../../reviews/testing-tails-and-the-seals-memory.md). With a mirror down and a thin link, reading the tail took longer than the application's timeout, at every retry.
 
@@ -8,4 +8,4 @@
 
 **Cost.** None. The first page still waits for the whole tail, which is up to 64 blocks of the topic. gRPC keeps no cursors, so a call needs a deadline that long.
 
-**Test.** `retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it`.
+**Test.** `retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it`, and the expected failure `grpc_calls_that_each_get_through_a_part_of_a_tail_finish_comparing_it`.

@@ -5,13 +5,15 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::{StreamExt, future, stream};
-use tidelog_client::{Options, Select};
+use tidelog_client::{Client, Options, Select};
 use tidelog_core::Slot;
+use tidelog_gateway::api::{ReadRequest, gateway_client::GatewayClient};
 use tidelog_gateway::reads::{Cursor, Reads, Wanted};
 use tokio::time::{Instant, timeout};
 use tonic::{Code, Status};
 
 use crate::mirrors::*;
+use crate::refutations::serve;
 use crate::signed_log::{SignedLog, TOPIC};
 
 const PAID: [&str; 4] = ["1", "2", "3", "4"];
@@ -125,8 +127,8 @@ async fn a_read_whose_sources_all_fail_in_any_way_at_any_slot_loses_nothing() {
     }
 }
 
-#[tokio::test]
-async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
+/// Where an application stands after 40 blocks, its tail, and a new client that is slow to read that.
+async fn long_tail() -> (Slot, String, Client) {
     let paid = |key: u64| batch(&key.to_string(), TOPIC, "1");
     let log = log_of((1..=40).map(|key| (paid(key), paid(key))));
     let mirrors = [paged(&truth(&log)), paged(&truth(&log)), silent()];
@@ -137,7 +139,6 @@ async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
         let page = cursor.page(1).unwrap().unwrap();
         (next, tail) = (page.next.slot, page.tail);
     }
-    let tail = tail.unwrap();
 
     // Each request hangs after a few pages, as it seems to do on a thin link.
     let slow = || -> Conduct {
@@ -145,7 +146,13 @@ async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
         Box::new(move |id, request| honest(id, request).take(4).chain(stream::pending()).boxed())
     };
     let [one, two] = [(); 2].map(|()| two_faced(slow(), reporting(&truth(&log))));
-    let reads = Reads::new(client(&log, [one, two, silent()], Options::default()).0);
+    (next, tail.unwrap(), client(&log, [one, two, silent()], Options::default()).0)
+}
+
+#[tokio::test]
+async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
+    let (next, tail, client) = long_tail().await;
+    let reads = Reads::new(client);
     for _ in 0..300 {
         let mut cursor = resume(&reads, next);
         match timeout(Duration::from_millis(200), reads.compare(&mut cursor, &tail)).await {
@@ -154,4 +161,19 @@ async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
         }
     }
     panic!("each retry begins anew");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn grpc_calls_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
+    let (next, tail, client) = long_tail().await;
+    let mut grpc = GatewayClient::connect(serve(&client).await).await.unwrap();
+    let request = ReadRequest { from: next.0, topic: TOPIC.into(), tail, ..Default::default() };
+    for _ in 0..25 {
+        if let Ok(outcome) = timeout(Duration::from_millis(200), grpc.read(request.clone())).await {
+            outcome.unwrap();
+            return;
+        }
+    }
+    panic!("known issue: each call begins anew");
 }

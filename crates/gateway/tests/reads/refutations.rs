@@ -13,7 +13,7 @@ use crate::mirrors::*;
 use crate::signed_log::TOPIC;
 
 /// The URL of a gateway that only reads.
-async fn serve(client: &Client) -> String {
+pub async fn serve(client: &Client) -> String {
     let (identity, token_file, applications) = Default::default();
     let listen = Listen { address: ([127, 0, 0, 1], 0).into(), identity, token_file, applications };
     let config = Config { listen, paying: None, signers: None, audit_log: None };
