@@ -156,3 +156,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [After a slow spell, a gateway kept to one payment a batch](one-payment-a-batch-after-a-slow-spell.md)
 - [An application was refused for its share of an audit disk that was mostly empty](rotation-did-not-end-the-ration.md)
 - [A rationed application still filled the audit disk with its refusals](refusals-took-the-last-ninth.md)
+- [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)

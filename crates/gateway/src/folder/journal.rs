@@ -115,6 +115,11 @@ impl Journal {
         self.take(request, predecessors);
     }
 
+    /// Whether a key has been taken again since the last entry.
+    pub fn has_postponed(&self) -> bool {
+        self.has_postponed
+    }
+
     pub fn sign(&mut self, signing: Signing) {
         self.signings.push(signing);
     }

@@ -326,7 +326,10 @@ impl Folder {
     pub fn is_wasteful(&self, pending: &Pending) -> bool {
         let taken = self.journal.bytes().max(pending.memory_bytes() as u64);
         let needed = pending.bytes() as u64;
-        taken > WASTE * (needed + self.segment_bytes()) && self.usage.free_bytes > 2 * needed
+        // Only the next entry shows what postponing has freed, and many turns may come before it.
+        !self.journal.has_postponed()
+            && taken > WASTE * (needed + self.segment_bytes())
+            && self.usage.free_bytes > 2 * needed
     }
 
     /// Adds the key that has just become pending. A new one must fit into the [spare bytes](Self::spare_bytes).

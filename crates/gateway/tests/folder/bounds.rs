@@ -180,6 +180,20 @@ fn any_payments_lists_cancellations_outages_restarts_and_takeovers_take_little_r
 }
 
 #[test]
+fn waste_is_ended_by_one_copy_of_the_pending_keys_however_many_turns_a_round_has() {
+    for turns in [1, 2, 3, 20] {
+        let Story { mut log, mut gateway, mut standby, .. } = Story::new(0);
+        gateway.take(0..100, 30_000).unwrap();
+        standby.pay(&mut log, 10..100, 30_000).unwrap();
+        gateway.turns = turns;
+        let before = gateway.payer.pending().next_number();
+        gateway.finish(&mut log).unwrap();
+        let copies = gateway.payer.pending().next_number() - before;
+        assert!((10..40).contains(&copies), "{copies} copies with {turns} turns");
+    }
+}
+
+#[test]
 fn a_cancellation_takes_one_short_entry_however_much_is_pending() {
     let Story { disk, mut gateway, .. } = Story::new(0);
     gateway.is_in_order = true;

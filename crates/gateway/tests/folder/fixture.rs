@@ -221,6 +221,8 @@ pub struct Gateway {
     pub leaves_merges: bool,
     /// Whether its batches reach no validator.
     pub is_mute: bool,
+    /// How often the machine has a turn in each round, as it does while its disk is busy.
+    pub turns: usize,
     actions: VecDeque<Action>,
 }
 
@@ -252,6 +254,7 @@ impl Gateway {
             predecessors: Vec::new(),
             leaves_merges: false,
             is_mute: false,
+            turns: 1,
             actions: VecDeque::new(),
         };
         gateway.round().map(|()| gateway)
@@ -374,8 +377,7 @@ impl Gateway {
         }
     }
 
-    /// Stores what there is to store, as the driver does.
-    pub fn round(&mut self) -> Result<(), Error> {
+    fn turn(&mut self) -> Result<(), Error> {
         self.payer.handle_timeout(self.now);
         self.payer.handle_waste(self.folder.is_wasteful(self.payer.pending()));
         let running = self.payer.running_time();
@@ -389,6 +391,13 @@ impl Gateway {
                 Output::Act(action) => self.actions.push_back(action),
             }
         }
+        Ok(())
+    }
+
+    /// Stores what there is to store, as the driver does.
+    pub fn round(&mut self) -> Result<(), Error> {
+        (0..self.turns).try_for_each(|_| self.turn())?;
+        let running = self.payer.running_time();
         self.folder.commit(running, self.payer.pending())?;
         while !self.leaves_merges
             && let Some(merge) = self.folder.plan_merge()
