@@ -21,3 +21,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Submissions waited in silence for the retry cache](silent-wait-for-the-retry-cache.md)
 - [Two members with keys that cancel halted the log](keys-that-cancel.md)
 - [Validators that could not vote were counted as voters](voters-were-miscounted.md)
+- [A stall ended the overload, and so halved the next leader's time](a-stall-halved-the-leaders-time.md)

@@ -102,7 +102,7 @@ The leader withdraws after 0.9 s. View 1 is passed over, and view 2 decides 0.9 
 
 Seeds 0 to 499 of that story ran on 600360e2. The median stall was 1.8 s, and 499 stalled for under 4 s. In 11 of those the liars told too few lies for the story's own check, so we read their stalls from the times of their blocks.
 **Seed 335 stalled for 7.3 s, against the bound of 6 s.** The validators complained of view 0 after a stall of some seconds, and refused all leader views 0.9 s later, just after an honest leader had proposed. That can only be if T had shrunk, as it does when a stall leaves the processors idle and so ends the overload.
-Keeping T doubled for the 10 s after an overload should mend it. There was no time to run the 500 seeds again, so it stays open, with an expected failure.
+T now [stays doubled for the 10 s after an overload](../../bugs/agreement/a-stall-halved-the-leaders-time.md).
 
 ## The second view's clock
 

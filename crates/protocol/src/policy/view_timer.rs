@@ -11,6 +11,7 @@ use std::time::Duration;
 use tidelog_core::{BlockNumber, View};
 
 use super::links::Links;
+use super::overload::Overload;
 use super::parameters::ordering::links::LONGEST_DELAY;
 use super::parameters::ordering::overload::STRETCH;
 use super::parameters::ordering::views::*;
@@ -61,7 +62,9 @@ impl ViewTimer {
         let slack =
             SLACK + self.configured_interval.unwrap_or(SLACK_EACH * env.thresholds.n as u32);
         // A vote waits for the witness's write that is under way, and then for its own.
-        let usual = (slack + 3 * (round_trip + 2 * self.witness_write)) * stretch(env);
+        let usual = slack + 3 * (round_trip + 2 * self.witness_write);
+        // A stall leaves slow processors idle, and the next leader finds them as slow as before.
+        let usual = if Overload::is_recent(env) { usual * STRETCH } else { usual };
         self.configured_timeout.unwrap_or(usual.max(self.slowest_view(env)))
     }
 

@@ -522,11 +522,10 @@ fn a_proposal_that_grows_old_while_no_quorum_is_heard_is_not_left_by_one_validat
 
 /// Slow processors are idle while no block comes, so an overload ends in the middle of a stall.
 #[test]
-#[should_panic(expected = "known issue")]
 fn leaders_keep_the_time_that_an_overload_gave_them_when_it_ends() {
     let mut solo = follower_of(2);
     solo.input(Input::Busy(SECOND));
     show_certificates(&mut solo, &[2, 3]);
     assert_eq!(left(&solo.wait(19 * MOMENT)), []);
-    assert_eq!(left(&solo.wait(2 * MOMENT)), [], "known issue");
+    assert_eq!(left(&solo.wait(2 * MOMENT)), []);
 }

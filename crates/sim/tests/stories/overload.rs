@@ -134,7 +134,8 @@ fn false_claims_do_not_stop_an_overloaded_cluster() {
 
 #[test]
 fn false_claims_stop_an_overloaded_cluster_for_six_seconds_at_most_in_every_history() {
-    for seed in 0..18 {
+    let named = std::env::var("SEED").ok().map(|it| it.parse().unwrap());
+    for seed in named.map_or(0..18, |it| it..it + 1) {
         let waits = waits_amid_false_claims(seed);
         assert!(waits.stall <= 6 * SECOND, "{waits:?} with seed {seed}");
     }
