@@ -9,8 +9,8 @@
 //! the reach of its own base. So vouching takes no clock further than one could go alone.
 //!
 //! After a boot there is no base, and an outage looks just like a clock that is ahead. The
-//! validator then votes by its wall clock unless its peers contradict that, and names no time. It
-//! gets a base once a new block or f + 1 peers agree with it.
+//! validator then votes by its wall clock unless its peers contradict that. It names no time, and
+//! takes no plain transaction, until a new block or f + 1 peers agree with it and give it a base.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -129,6 +129,8 @@ pub(crate) struct Clock {
     is_seconded: bool,
     /// Whether f + 1 peers are far behind the wall clock, and are most of all who have answered.
     is_outvoted: bool,
+    /// Whether it believes a wall clock that is far beyond the head, and that nothing bears out.
+    is_guessing: bool,
     head_time: Timestamp,
     /// The head's beat, and since when this run has had it.
     beat: Option<(Beat, Duration)>,
@@ -199,6 +201,8 @@ impl Clock {
             Some(_) => base.is_some(),
             None => !self.is_outvoted && (fits_the_head || has_asked),
         };
+        self.is_guessing =
+            self.believes && self.memory.is_none() && !fits_the_head && wall > head_time;
         self.is_seconded =
             !self.believes && self.count().is_some_and(|it| self.peers_name(env, it));
     }
@@ -265,10 +269,24 @@ impl Clock {
         (self.believes && !self.is_outvoted).then_some(self.wall)
     }
 
-    /// Whether something speaks against the wall clock. Otherwise a timestamp lacks at most the
-    /// peers' first answers.
-    pub fn is_contradicted(&self) -> bool {
-        self.is_outvoted || (self.memory.is_some() && !self.believes)
+    /// The timestamp for transactions. They can never get an earlier one, so a guess will not do.
+    pub fn for_transactions(&self) -> Option<Timestamp> {
+        self.believed().filter(|_| !self.is_guessing)
+    }
+
+    /// Whether there is no such timestamp for another reason than that the peers have yet to answer.
+    pub fn refuses_transactions(&self) -> bool {
+        self.is_outvoted || self.is_guessing || (self.memory.is_some() && !self.believes)
+    }
+
+    /// Whether the voters would long hold up an own batch with this `timestamp`.
+    pub fn is_far_ahead(&self, timestamp: Timestamp) -> bool {
+        self.known().is_some() && !self.is_within(timestamp, FAR_AHEAD)
+    }
+
+    /// Whether `timestamp` may be of a wall clock that the peers have since outvoted.
+    pub fn is_outvoted(&self, timestamp: Timestamp) -> bool {
+        self.is_outvoted && timestamp > self.head_time.plus(LARGEST_STEP)
     }
 
     pub fn doubt(&self) -> Option<ClockDoubt> {
@@ -308,6 +326,15 @@ impl Clock {
     /// Whether a fresh cut with this `timestamp` is too old for a lock vote (rule T2).
     pub fn is_stale(&self, timestamp: Timestamp) -> bool {
         self.latest() > timestamp.plus(MOST_BEHIND)
+    }
+
+    /// Whether a fresh cut with this `timestamp` has come too early to be waited for (rule T2).
+    pub fn is_premature(&self, timestamp: Timestamp) -> bool {
+        self.earliest().is_some() && !self.is_within(timestamp, 2 * MOST_AHEAD)
+    }
+
+    pub fn is_beyond_head(&self, timestamp: Timestamp) -> bool {
+        timestamp > self.head_time
     }
 
     /// Whether a fresh cut with this `timestamp` may get a lock vote now (rule T2).

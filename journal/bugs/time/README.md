@@ -36,3 +36,5 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Small steps of the clocks lifted the wait for the time](small-steps-lift-the-wait-for-time.md)
 - [Voters that had given up did not wait for a corrected clock](given-up-voters-ignored-corrected-clocks.md)
 - [`status` showed a validator that doubted its clock as `full`](a-doubting-validator-was-shown-as-full.md)
+- [After a boot, one fast clock held up its lane until it was corrected](a-guess-held-up-a-lane.md)
+- [A cut that was dated ahead got its votes in the middle of a stall](a-cut-dated-ahead-got-votes-in-a-stall.md)

@@ -40,6 +40,8 @@ struct Waiting {
     has_unknown_tip: bool,
     /// Whether only the clock was against it, at the last try.
     is_vouched: bool,
+    /// Whether it last came so early that the vote must not wait for the clock alone.
+    is_premature: bool,
 }
 
 fn reply(cx: &mut Context, ballot: &Ballot, body: ViewMessage) {
@@ -60,8 +62,10 @@ fn expand(compact: &CompactCut, digest: &Digest, lanes: &Lanes) -> Option<Cut> {
 /// Whether a fresh `cut` may get a vote now (rule T2). A leader's must have a timestamp, or a liar
 /// could lead for ever and check no block. Any other must have none, since refusing an old one
 /// could stall an asynchronous view.
-fn is_timely(Context { clock, env, .. }: &mut Context, ballot: &Ballot, cut: &Cut) -> bool {
+fn is_timely(cx: &mut Context, ballot: &Ballot, cut: &Cut, is_premature: bool) -> bool {
+    let Context { clock, env, .. } = cx;
     match (env.rules.has_leader(ballot.view), cut.timestamp.known()) {
+        (true, Some(timestamp)) if is_premature && clock.is_beyond_head(timestamp) => false,
         (true, Some(timestamp)) => clock.allows_cut(env, timestamp),
         (false, None) => true,
         _ => false,
@@ -133,13 +137,16 @@ impl Voter {
         compact: CompactCut,
     ) {
         let known = self.waiting.remove(&ballot.proposer).filter(|it| it.ballot == ballot);
-        let proposal = known.unwrap_or(Waiting {
+        let is_premature = compact.timestamp.known().is_some_and(|it| cx.clock.is_premature(it));
+        let mut proposal = known.unwrap_or(Waiting {
             ballot,
             compact,
             cut: None,
             has_unknown_tip: false,
             is_vouched: false,
+            is_premature,
         });
+        proposal.is_premature = is_premature;
         if let Some(lacking) = self.try_to_vote(cx, lanes, records, proposal) {
             reply(cx, &ballot, ViewMessage::WantCut(lacking));
         }
@@ -180,7 +187,7 @@ impl Voter {
         else {
             return cx.env.ignore(proposer, "a false availability certificate");
         };
-        if lacking.is_empty() && is_timely(cx, &ballot, &cut) {
+        if lacking.is_empty() && is_timely(cx, &ballot, &cut, proposal.is_premature) {
             return self.vote(cx, records, ballot, Some(cut));
         }
         proposal.is_vouched = lacking.is_empty();
@@ -207,7 +214,7 @@ impl Voter {
         let has_news = std::mem::replace(&mut self.tried_at, lanes.version()) != lanes.version();
         let is_due = |_: &_, it: &mut Waiting| {
             let vouched = it.cut.as_ref().filter(|_| it.is_vouched);
-            has_news || vouched.is_some_and(|cut| is_timely(cx, &it.ballot, cut))
+            has_news || vouched.is_some_and(|cut| is_timely(cx, &it.ballot, cut, it.is_premature))
         };
         for (_, proposal) in Vec::from_iter(self.waiting.extract_if(.., is_due)) {
             let (ballot, was_vouched) = (proposal.ballot, proposal.is_vouched);
@@ -230,7 +237,7 @@ impl Voter {
         records: &mut Records,
         mut proposal: Waiting,
     ) -> Option<ValidatorSet> {
-        let Waiting { ballot, compact, cut, .. } = &mut proposal;
+        let Waiting { ballot, compact, cut, is_premature, .. } = &mut proposal;
         *cut = cut.take().or_else(|| expand(compact, &ballot.cut, lanes));
         let lacking: ValidatorSet = match cut {
             // It gets no vote below, so a validator that is behind verifies nothing for it.
@@ -246,7 +253,7 @@ impl Voter {
         };
         let vouched = cut.as_ref().filter(|_| lacking.is_empty());
         let is_vouched = vouched.is_some();
-        if vouched.is_some_and(|it| is_timely(cx, ballot, it)) {
+        if vouched.is_some_and(|it| is_timely(cx, ballot, it, *is_premature)) {
             self.vote(cx, records, proposal.ballot, proposal.cut);
             return None;
         }

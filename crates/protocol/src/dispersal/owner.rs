@@ -26,7 +26,7 @@ use super::parked_sendings::ParkedSendings;
 use super::pending::{Barrier, Contents, PendingQueue};
 use super::voter::is_backlog_full;
 use crate::carry::{CarryNews, CheckedBatch, StreamId};
-use crate::clock::{FAR_AHEAD, MOST_AHEAD};
+use crate::clock::MOST_AHEAD;
 use crate::context::Context;
 use crate::step::{Event, Refusal, Storage, Ticket, Unreadable, Write};
 use crate::wire::{Key, Record, SignedHeader};
@@ -473,12 +473,15 @@ impl Owner {
         }
     }
 
-    /// Leaves a generation that would wait for a time which the clock has since taken back (rule
-    /// T1).
+    /// Leaves a generation that would wait for a time which the clock has since taken back, or for
+    /// an empty batch whose time the peers have outvoted (rule T1).
     pub fn leave_if_far_ahead(&mut self, cx: &mut Context) {
-        let mut timestamps = self.chain().filter_map(Header::timestamp);
-        if cx.clock.known().is_some() && timestamps.any(|it| !cx.clock.is_within(it, FAR_AHEAD)) {
-            drop(timestamps);
+        let holds_up = |header: &Header| {
+            header.timestamp().is_some_and(|it| {
+                cx.clock.is_far_ahead(it) || (header.length == 0 && cx.clock.is_outvoted(it))
+            })
+        };
+        if self.chain().any(holds_up) {
             self.leave_generation(cx, self.generation);
         }
     }
@@ -608,7 +611,8 @@ impl Owner {
         let (parent, room) = self.room(cx).filter(|(_, room)| least <= *room)?;
         // Accepted transactions must not wait for a doubt to end. Their first timestamp is still
         // true, and a batch from before protocol 5 was promised only the log's minute.
-        let timestamp = cx.clock.believed().or_else(|| void?.timestamp().or(head.block.time()));
+        let timestamp =
+            cx.clock.for_transactions().or_else(|| void?.timestamp().or(head.block.time()));
         if timestamp.is_none() && least > 0 {
             return None;
         }

@@ -365,7 +365,7 @@ impl Orderer {
         let (head, restoration) = (self.head(), self.recovery.restoration());
         self.owner.await_copies(matches!(restoration, Restoration::Unfenced(_)), head);
         let is_in_doubt = self.cx.clock.believed().is_none();
-        if self.cx.clock.is_contradicted() {
+        if self.cx.clock.refuses_transactions() {
             self.owner.refuse_transactions(&mut self.cx, Refusal::ClockInDoubt);
         }
         let knows_the_order = self.recovery.knows_the_order(&self.cx, head);

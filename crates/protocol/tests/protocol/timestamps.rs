@@ -192,6 +192,14 @@ fn a_lock_vote_waits_until_the_timestamp_is_half_a_second_ahead_and_asks_for_not
 }
 
 #[test]
+fn a_cut_that_comes_over_a_second_early_gets_a_vote_only_once_it_is_repeated() {
+    let (mut solo, cut) = (running(follower()), cut_of(noon().plus(ms(1500))));
+    assert!(!solo.propose_in(5, 1, &cut).has_lock_vote());
+    assert!(!solo.wait(SECOND).has_lock_vote());
+    assert!(solo.propose_in(5, 1, &cut).has_lock_vote());
+}
+
+#[test]
 fn a_cut_that_is_over_2_s_old_gets_no_vote_and_earns_its_leader_no_ban() {
     for (age, votes) in [(2000, true), (2001, false)] {
         let mut solo = follower();

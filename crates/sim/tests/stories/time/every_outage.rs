@@ -6,7 +6,7 @@ use std::time::Duration;
 use tidelog_sim::{Cluster, Shape};
 
 use super::{
-    ALL, DAY, MINUTE, YEAR, assert_paid, assert_saves, doubters, paying, set_clocks, timed,
+    ALL, DAY, HOUR, MINUTE, YEAR, assert_paid, assert_saves, doubters, paying, set_clocks, timed,
 };
 use crate::SECOND;
 
@@ -28,13 +28,23 @@ fn every_outage() -> impl Iterator<Item = [Fate; 4]> {
 /// Plays an outage of this `length`, in which all clocks go ahead by `seconds`. Returns those that
 /// run after it.
 fn play(cluster: &mut Cluster, fates: [Fate; 4], length: Duration, seconds: i64) -> Vec<u16> {
+    play_with(cluster, fates, length, |it| set_clocks(it, ALL, seconds))
+}
+
+/// The same, with clocks that are `set` in any way.
+fn play_with(
+    cluster: &mut Cluster,
+    fates: [Fate; 4],
+    length: Duration,
+    set: impl FnOnce(&mut Cluster) -> &mut Cluster,
+) -> Vec<u16> {
     let with = |wanted: &[Fate]| {
         Vec::from_iter(ALL.iter().copied().filter(|id| wanted.contains(&fates[usize::from(*id)])))
     };
     cluster.run_for(SECOND);
     with(&[Fate::Restarts, Fate::Dies]).into_iter().fold(&mut *cluster, Cluster::kill);
     with(&[Fate::Boots]).into_iter().fold(&mut *cluster, Cluster::cut_power);
-    set_clocks(cluster.skip_time(length), ALL, seconds);
+    set(cluster.skip_time(length));
     with(&[Fate::Restarts, Fate::Boots]).into_iter().fold(cluster, Cluster::start);
     with(&[Fate::RunsOn, Fate::Restarts, Fate::Boots])
 }
@@ -66,6 +76,24 @@ fn clocks_that_are_all_ahead_move_no_time_unless_a_quorum_of_machines_has_booted
             }
             set_clocks(&mut cluster, ALL, 0).run_for(10 * SECOND);
             running.iter().for_each(|at| _ = assert_saves(&mut cluster, *at));
+        }
+    }
+}
+
+#[test]
+fn one_fast_clock_holds_up_nothing_in_its_lane_after_any_outage() {
+    for fates in every_outage().filter(|it| it[3] != Fate::Dies) {
+        for (fast, submits) in ALL.iter().flat_map(|id| [(*id, true), (*id, false)]) {
+            println!("{fates:?}, {fast} is fast, and a client submits there: {submits}");
+            let mut cluster = timed(Shape::of(4));
+            play_with(&mut cluster, fates, HOUR, |it| it.set_clock(fast, 8 * 3600));
+            for _ in 0..if submits { 20 } else { 0 } {
+                let request = cluster.run_for(SECOND / 10).submit_any(fast, 100);
+                assert!(cluster.run_for(SECOND / 10).outcome(request).accepted.is_none());
+            }
+            let barrier = cluster.run_for(MINUTE).read_current(fast);
+            assert!(cluster.run_for(5 * SECOND).is_saved(barrier), "its lane is held up");
+            assert_saves(&mut cluster, (fast + 1) % 4);
         }
     }
 }
