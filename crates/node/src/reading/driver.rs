@@ -4,12 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot, ValidatorId, codec};
+use tidelog_core::{Epoch, FullBlock, NodeId, Peer, Slot, Thresholds, ValidatorId, codec};
 use tidelog_net::pacing::Upload;
 use tidelog_net::{Channel, Event, Filter, Inbox, Mesh, Offence, Urgency, Who};
 use tidelog_protocol::Retrieving;
 use tidelog_protocol::retrieval::Event::Retrieved;
 use tidelog_protocol::retrieval::{self, Input, Job, Storage, Transfer};
+use tidelog_protocol::wire::dealing::Report;
 use tidelog_protocol::wire::retrieval::{Message, PART_BYTES};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -134,13 +135,14 @@ impl Driver {
     }
 
     fn step(&mut self, start: Instant) {
-        let step = self.retriever.poll(start.elapsed(), self.host.storage());
-        let mut outbox = self.mesh.outbox();
-        for (peer, mut envelope) in step.sends {
+        let mut step = self.retriever.poll(start.elapsed(), self.host.storage());
+        for (peer, envelope) in &mut step.sends {
             if let Message::Reports(reports) = &mut envelope.message {
-                let version = self.mesh.wire_version(who(peer));
-                reports.retain(|it| it.is_in_version(version));
+                self.amend(*peer, reports);
             }
+        }
+        let mut outbox = self.mesh.outbox();
+        for (peer, envelope) in step.sends {
             // Pacing would slow deals down just when a shard's link is full.
             let is_deal = matches!(envelope.message, Message::Deals(_) | Message::Reports(_));
             let channel = if is_deal { Channel::Control } else { Channel::Bulk };
@@ -159,6 +161,22 @@ impl Driver {
         }
         let behind_since = self.retriever.behind_since().map(|since| (start + since).into_std());
         self.host.set_progress(self.retriever.retrieved(), behind_since);
+    }
+
+    /// Brings a shard's `reports` in line with what only the mesh knows.
+    fn amend(&self, coordinator: Peer, reports: &mut Vec<Report>) {
+        let version = self.mesh.wire_version(who(coordinator));
+        reports.retain(|it| it.is_in_version(version));
+        for report in reports {
+            if let Report::Standing(standing) = report {
+                // Its pace does not fall while nothing comes, so it would keep its turn.
+                let thresholds = Thresholds::of(self.seats);
+                let is_connected =
+                    |seat: &ValidatorId| self.mesh.is_connected(Who::Seat(*seat), Channel::Bulk);
+                standing.is_ready &=
+                    thresholds.validators().filter(is_connected).count() >= thresholds.k;
+            }
+        }
     }
 
     fn transfer(&self, transfer: Transfer) {

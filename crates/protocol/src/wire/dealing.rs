@@ -116,7 +116,7 @@ pub struct Standing {
     pub generation: u64,
     /// It has no slot from this one on.
     pub end: Slot,
-    /// Whether its disk takes batches without delay.
+    /// Whether its disk takes batches without delay, and it is connected to k validators.
     pub is_ready: bool,
     /// Whether its archive has fallen behind, so that it needs the rest of its budget for new batches.
     pub is_short_of_room: bool,

@@ -78,7 +78,7 @@ impl Shard {
 pub(super) type Shards = BTreeMap<NodeId, Shard>;
 
 /// Of the shards that are heard and `eligible`, the one that would finish `bytes` more first. Those
-/// that are about as quick take turns, so that they share a light log too. One whose disk is slow
+/// that are about as quick take turns, so that they share a light log too. One that is not ready
 /// comes last.
 pub(super) fn quickest(
     shards: &Shards,
