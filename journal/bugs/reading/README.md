@@ -80,5 +80,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [`verify` refused a receipt with a byte order mark](receipt-with-a-byte-order-mark.md)
 - [`verify` trusted a mirror that a charter had removed](verify-trusted-a-removed-mirror.md)
 - [A payee with a long tail got no page after its gateway's restart (partly open)](a-long-tail-was-never-compared.md)
-- [A payee with a long tail got no page after its gateway's restart](a-long-tail-was-never-compared.md)
 - [A shard that heard no validator kept its share of the batches](cut-shard-kept-its-turn.md)
