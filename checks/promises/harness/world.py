@@ -309,9 +309,12 @@ class World(Processes):
     def settle(self, after: str, promises="G10", steady=0.5, but=()) -> bool:
         """Waits as an operator should: until all are caught up and steadily give the cue."""
         since, nodes = self.now(), [it for it in self.honest if it not in but]
+        # `lag_ms` begins anew after a pause or a cut, so it does not show that a node has caught up.
+        furthest = max((self.status(node).get("retrieved", 0) for node in nodes), default=0)
 
         def is_well(status):
             is_up = status and is_cue(status)
+            is_up = is_up and (status["vote_only"] or status["retrieved"] >= furthest)
             return is_up and status["peers"] >= len(nodes) - 1 and status["lag_ms"] < 3000
 
         def is_steady():

@@ -68,4 +68,4 @@ Each leader view after the first that fails costs n² more small messages. While
 `false_claims_stop_an_overloaded_cluster_for_six_seconds_at_most_in_every_history` is now a real test, and the one with a single seed is unchanged. `early_tips.rs` and `leaders.rs` have a test for each of the first four rows, and `a_withdrawal_ends_the_next_leaders_trust_before_it_proposes` is for the last change.
 
 `owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views` demanded that no instance reach view 2. That held only while the rotation gave view 1 to no ignored liar, and 4 of 12 seeds broke it before this fix.
-It then demanded that no view 1 with an honest proposal is lost, which excused a leader whose proposal never left. It now works out from the rotation who leads each view 1, and demands that no honest one is lost, and that no view is asynchronous. Its seed, workload and bounds on time are the same.
+It then demanded that no view 1 with an honest proposal is lost, which excused a leader whose proposal never left. A third form worked out from the rotation who leads each view 1, and demanded that no honest one is lost. After later changes to the policies its history reached no view 2, so it is again the test of 0.4.0, word for word. That still depends on the rotation.

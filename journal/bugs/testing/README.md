@@ -28,5 +28,6 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The simulator's gateways forgot keys that a real folder keeps](simulator-forgot-keys-that-a-folder-keeps.md)
 - [The test of a cut-off home failed with ticks](cut-off-test-failed-with-ticks.md)
 - [The test of the cut-over lent a proof that no operator has](a-test-lent-a-proof-that-no-operator-has.md)
+- [Unchanged tests stopped testing a start with a wrong clock](tests-of-clocks-lost-their-boots.md)
 - [Three checks of the promises judged wrongly](checks-that-judged-wrongly.md)
 - [Three limits that were reported as bugs, and break no promise](reported-and-left.md)

@@ -16,7 +16,7 @@ The first fix forbade messages only once no write of the witness was under way. 
 The checker now judges a message when it is made, and not when it leaves. So it needs no pause, and excuses only what was made before the recovery. It also forbids every message of agreement between the step that begins a recovery and the horizon, which it used to do only once that step was durable.
 
 ## What it cost
-Nothing in the product. The checker is weaker: it forbids nothing while a write of the witness is under way, so it misses a recovery that begins and ends within one such write.
+Nothing in the product. The checker is as strict as it was before the first fix.
 
 ## Test
 Seed 2938 of `three_thousand_histories_keep_every_promise`.

@@ -57,6 +57,14 @@ impl Cluster {
         Self { processes, validators: n, folder, base_port, _claim: claim }
     }
 
+    /// Lets every user into its folder, so that a credential there must protect itself, as it must
+    /// where the manual is followed.
+    pub fn in_the_open(self) -> Self {
+        let open = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        fs::set_permissions(self.folder.path(), open).unwrap();
+        self
+    }
+
     /// The files of `n` validators, none of which runs.
     pub fn created(n: usize) -> Self {
         Self::created_with_mirrors(n, 0)

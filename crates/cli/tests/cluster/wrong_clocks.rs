@@ -174,12 +174,16 @@ fn a_confirmation_outlasts_a_kill() {
     let mut cluster = as_in_production();
     run_two_hours_ago(&cluster);
     (0..3).for_each(|node| cluster.start(node));
-    until("it doubts its clock", || doubts(&cluster, 0));
+    (0..3).for_each(|node| until("it doubts its clock", || doubts(&cluster, node)));
     cluster.ok(&["clock", "confirm", "--config", &cluster.config(0)]);
     cluster.kill(0);
     cluster.start(0);
     cluster.until_voting(0);
     assert!(!doubts(&cluster, 0));
+    refuses_for_its_clock(&cluster, 2);
+    cluster.ok(&["clock", "confirm", "--config", &cluster.config(1)]);
+    until("two peers second its clock", || !doubts(&cluster, 2));
+    saves_with_the_true_time(&cluster, 2, "after the outage");
 }
 
 #[test]

@@ -163,6 +163,8 @@ fn the_genesis_on_a_lost_disk_vouches_for_no_clock() {
     *solo.disk.contents() = Default::default();
     solo.reboot().unwrap();
     assert!(doubts(&solo));
+    solo.report_clocks(&OTHERS, ClockReport::default());
+    assert_eq!(solo.clock_report().time, None);
 }
 
 /// A founder that has been started with a clock that showed `wall`, and has no block.
@@ -193,6 +195,8 @@ fn a_founder_doubts_its_clock_once_a_block_shows_that_it_had_started_far_ahead()
     let mut solo = blind_at(noon().plus(HOUR));
     solo.decide(1, &cut_of(noon()), &[]);
     assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
+    name(&mut solo, &OTHERS, noon());
+    assert_eq!(solo.summary().clock_doubt.map(|it| it.count), Some(None));
 }
 
 #[test]
@@ -201,6 +205,8 @@ fn a_founder_without_a_block_follows_a_leap_but_still_judges_it_later() {
     solo.set_clock(noon().plus(HOUR));
     assert!(!doubts(&solo) && solo.clock_report().time.is_none());
     solo.decide(1, &cut_of(noon()), &[]);
+    assert!(doubts(&solo));
+    name(&mut solo, &OTHERS, noon());
     assert!(doubts(&solo));
 }
 

@@ -1,10 +1,10 @@
 //! How long a certificate waits for its block on four continents: the most that liars can make of
 //! it, and how soon it is back to normal after a fault (rules V1 to V4).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Height, ValidatorId, View};
+use tidelog_core::{BlockNumber, Height, ValidatorId};
 use tidelog_protocol::wire::{Decision, DispersalMessage, LedgerMessage};
 use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Shape};
@@ -105,16 +105,7 @@ fn censors_that_lead_slowly_and_hide_decisions_delay_no_certificate_beyond_the_b
     assert_bounded(&[censor, Lie::SlowLeader, Lie::HideDecision]);
 }
 
-/// Who leads view 1 of `instance` by rule V1, outside the start of a term.
-fn second_leader(cluster: &Cluster, instance: BlockNumber) -> u16 {
-    let naming = cluster.stores(5).store().blocks().get(instance.minus(4)).unwrap().unwrap();
-    let named = Decision::of(&naming).map_or(0, |it| it.cut.leader.0);
-    let mut rotation = (instance.0 / 8..).map(|turn| ((1 + turn * 7) % u64::from(N)) as u16);
-    rotation.find(|id| *id != named).unwrap()
-}
-
 /// A leader verifies their certificates only when its votes are late, and waits long before it withdraws.
-/// The next view is lost too only if the rotation gives it to one of the liars.
 #[test]
 fn owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views() {
     let liars = [3, 7, 10, 11, 14];
@@ -122,28 +113,20 @@ fn owners_that_take_turns_at_false_claims_and_late_chunks_cost_few_views() {
     let everybody = all_but(&[]);
     let calm = delays(&mut cluster, &everybody, 5 * SECOND);
     liars.iter().for_each(|liar| _ = cluster.lie(*liar, [Lie::Overclaim]));
-    let (mut waits, mut past_second_view) = (Vec::new(), BTreeSet::new());
+    let mut waits = Vec::new();
     for owner in everybody.iter().cycle().take(3000) {
         let (request, now) = (cluster.submit_any(*owner, 100), cluster.now());
         waits.extend((!liars.contains(owner)).then_some((request, now, None)));
         let now = cluster.run_for(MOMENT / 5).now();
         let open = waits.iter_mut().filter(|it| it.2.is_none() && cluster.is_saved(it.0));
         open.for_each(|it| it.2 = Some(now - it.1));
-        for packet in cluster.overhear().iter().filter(|it| !liars.contains(&it.from.0)) {
-            let late = packet.agreement().filter(|it| it.view > View(1));
-            past_second_view.extend(late.map(|it| it.instance));
-        }
-    }
-    for instance in past_second_view {
-        let leader = second_leader(&cluster, instance);
-        assert!(liars.contains(&leader), "honest {leader} has lost view 1 of {instance}");
     }
     let mut waits = Vec::from_iter(waits.iter().map(|it| it.2.unwrap_or(cluster.now() - it.1)));
     waits.sort_unstable();
     let [median, slow, longest] = [50, 90, 100].map(|it| waits[(waits.len() - 1) * it / 100]);
     assert!(cluster.lies_told()["overclaim"] > 30);
     assert!(slow < calm[calm.len() - 1] + 2 * ROUND_TRIP, "{median:?}, {slow:?}");
-    assert!(longest < 2 * TIMEOUT && cluster.highest_view().0 <= 2, "{longest:?}");
+    assert!(longest < 2 * TIMEOUT && cluster.highest_view().0 <= 1, "{longest:?}");
 }
 
 /// With the liars' votes their leader needs none of the victims, who are too few to depose it. They

@@ -27,7 +27,7 @@ const STAND_INS: &str = r#"
 
 /// A machine on which the program has been built, and the cluster's other files are in `.tidelog`.
 pub fn machine() -> Cluster {
-    let cluster = Cluster::created(4);
+    let cluster = Cluster::created(4).in_the_open();
     for folder in [
         "etc/systemd/system",
         "etc/bash_completion.d",

@@ -54,6 +54,7 @@ impl Firms {
             rcgen::generate_simple_self_signed(["operator.example".into()]).unwrap();
         let hash = Digest::of(cert.der());
         firms.write("identity.pem", &(cert.pem() + &signing_key.serialize_pem()));
+        firms.run("chmod 600 identity.pem");
         firms.write(
             "port.toml",
             &format!(
@@ -71,7 +72,8 @@ impl Firms {
         self.write(&format!("ports/{node}.pem"), &port.cert.pem());
         self.write(&format!("{folder}/port.key"), &port.signing_key.serialize_pem());
         self.run(&format!(
-            "cp ports/{node}.pem {folder}/port.pem; cat port.toml >>{folder}/node.toml"
+            "chmod 600 {folder}/port.key
+             cp ports/{node}.pem {folder}/port.pem; cat port.toml >>{folder}/node.toml"
         ));
     }
 

@@ -2,14 +2,14 @@
 
 use tidelog_sim::Shape;
 
-use super::{MINUTE, YEAR, assert_paid, assert_payments_pause, pay, paying};
+use super::{MINUTE, STOPS, YEAR, assert_paid, assert_payments_pause, pay, paying};
 use crate::SECOND;
 
 #[test]
 fn a_gateway_soon_leaves_a_validator_that_has_started_with_a_wrong_clock() {
-    for error in [YEAR, -YEAR] {
+    for (stop, error) in STOPS.into_iter().flat_map(|it| [(it, YEAR), (it, -YEAR)]) {
         let (mut cluster, gateway) = paying(Shape::of(4));
-        let sent = cluster.kill(0).set_clock(0, error).start(0).run_for(SECOND).true_time();
+        let sent = stop(&mut cluster, 0).set_clock(0, error).start(0).run_for(SECOND).true_time();
         assert_paid(&mut cluster, (gateway, 1), sent, 10 * SECOND);
     }
 }

@@ -26,6 +26,12 @@ const DAY: Duration = Duration::from_secs(86_400);
 const YEAR: i64 = 365 * 86_400;
 const ALL: &[u16] = &[0, 1, 2, 3];
 
+type Deed = fn(&mut Cluster, u16) -> &mut Cluster;
+
+/// A validator keeps its count of the time through the first. After the second, it has only its
+/// wall clock.
+const STOPS: [Deed; 2] = [Cluster::kill, Cluster::cut_power];
+
 /// A cluster that can hand over, and whose log has a time.
 fn timed(shape: Shape) -> Cluster {
     let mut cluster = Cluster::of(Shape { hands_over: true, ..shape });
@@ -104,11 +110,7 @@ fn set_clocks<'a>(cluster: &'a mut Cluster, of: &[u16], seconds: i64) -> &'a mut
 }
 
 /// Does one `deed`, such as [`Cluster::kill`], to each of these validators.
-fn each<'a>(
-    cluster: &'a mut Cluster,
-    of: &[u16],
-    deed: fn(&mut Cluster, u16) -> &mut Cluster,
-) -> &'a mut Cluster {
+fn each<'a>(cluster: &'a mut Cluster, of: &[u16], deed: Deed) -> &'a mut Cluster {
     of.iter().copied().fold(cluster, deed)
 }
 

@@ -3,16 +3,25 @@
 use tidelog_sim::{Cluster, Shape};
 
 use super::{
-    ALL, DAY, HOUR, MINUTE, YEAR, assert_paid, assert_payments_pause, assert_saved, assert_saves,
-    doubters, each, paying, seeded, set_clocks, timed,
+    ALL, DAY, HOUR, MINUTE, STOPS, YEAR, assert_paid, assert_payments_pause, assert_saved,
+    assert_saves, doubters, each, paying, seeded, set_clocks, timed,
 };
 use crate::SECOND;
 
 #[test]
+fn f_plus_one_validators_that_stayed_up_vouch_for_the_clocks_of_the_others() {
+    for stop in STOPS {
+        let (mut cluster, gateway) = paying(Shape::of(4));
+        let sent = each(&mut cluster, &[2, 3], stop).run_for(HOUR).true_time();
+        assert_paid(cluster.start(2), (gateway, 1), sent, 10 * SECOND);
+    }
+}
+
+#[test]
 fn a_single_validator_that_comes_back_with_an_old_or_an_empty_disk_needs_no_operator() {
-    for is_wiped in [false, true] {
+    for (stop, is_wiped) in STOPS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
         let mut cluster = timed(Shape::of(4));
-        cluster.kill(3).run_for(HOUR);
+        stop(&mut cluster, 3).run_for(HOUR);
         if is_wiped {
             cluster.wipe(3);
         }
@@ -63,22 +72,24 @@ fn two_clocks_that_are_ahead_after_a_long_stall_neither_pause_nor_misdate_paymen
 
 #[test]
 fn restarts_after_a_day_off_need_no_second_confirmation_once_a_block_has_the_new_time() {
-    let (mut cluster, gateway) = paying(Shape::of(4));
-    each(&mut cluster, ALL, Cluster::kill).skip_time(DAY);
-    cluster.start(0).confirm_clock(0).run_for(45 * SECOND);
-    each(&mut cluster, &[1, 2, 3], Cluster::start).confirm_clock(1);
-    for _ in 0..3 {
-        each(cluster.run_for(30 * SECOND), &[1, 2, 3], Cluster::restart);
+    for stop in STOPS {
+        let (mut cluster, gateway) = paying(Shape::of(4));
+        each(&mut cluster, ALL, stop).skip_time(DAY);
+        cluster.start(0).confirm_clock(0).run_for(45 * SECOND);
+        each(&mut cluster, &[1, 2, 3], Cluster::start).confirm_clock(1);
+        for _ in 0..3 {
+            each(cluster.run_for(30 * SECOND), &[1, 2, 3], Cluster::restart);
+        }
+        let sent = cluster.true_time();
+        assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
     }
-    let sent = cluster.true_time();
-    assert_paid(&mut cluster, (gateway, 1), sent, MINUTE);
 }
 
 #[test]
 fn a_needed_voter_that_restarts_just_after_a_day_off_backdates_no_entry() {
-    for seed in 0..8 {
+    for (seed, stop) in (0..8).flat_map(|seed| STOPS.map(|it| (seed, it))) {
         let mut cluster = timed(seeded(4, seed));
-        cluster.kill(2).kill(3).skip_time(DAY).confirm_clock(0).confirm_clock(1);
+        each(&mut cluster, &[2, 3], stop).skip_time(DAY).confirm_clock(0).confirm_clock(1);
         let (sent, request) = (cluster.true_time(), cluster.start(2).submit_any(0, 100));
         cluster.run_for(seed as u32 * SECOND / 20).restart(2).run_for(45 * SECOND);
         assert!(cluster.is_saved(request), "seed {seed}");

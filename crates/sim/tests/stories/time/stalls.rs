@@ -8,8 +8,8 @@ use tidelog_sim::lies::Lie;
 use tidelog_sim::{Cluster, Conditions, Shape};
 
 use super::{
-    ALL, HOUR, MINUTE, YEAR, assert_paid, assert_saved, assert_saves, each, is_offer, paying,
-    seeded, timed,
+    ALL, HOUR, MINUTE, STOPS, YEAR, assert_paid, assert_saved, assert_saves, each, is_offer,
+    paying, seeded, timed,
 };
 use crate::SECOND;
 use crate::listening::Listen;
@@ -191,33 +191,61 @@ fn the_log_goes_on_though_a_lane_was_full_when_a_stall_began() {
     }
 }
 
+/// Sends an entry to each of these validators, and again whenever one is refused. All
+/// must be saved within `limit`, and none backdated. Returns the number of refusals.
+#[track_caller]
+fn refusals_before_all_save(cluster: &mut Cluster, at: &[u16], limit: Duration) -> usize {
+    let send = |it: &mut Cluster, id: u16| (id, it.true_time(), it.submit_any(id, 100));
+    let mut entries = Vec::from_iter(at.iter().map(|id| send(cluster, *id)));
+    let (end, mut refusals) = (cluster.now() + limit, 0);
+    while !entries.iter().all(|it| cluster.is_saved(it.2)) {
+        let is_in_time = cluster.run_for(SECOND / 20).now() < end;
+        assert!(is_in_time, "{:?}", Vec::from_iter(entries.iter().map(|it| cluster.outcome(it.2))));
+        for entry in &mut entries {
+            if cluster.outcome(entry.2).refused.is_some() {
+                (*entry, refusals) = (send(cluster, entry.0), refusals + 1);
+            }
+        }
+    }
+    for (_, sent, request) in entries {
+        assert_saved(cluster, request, sent);
+    }
+    refusals
+}
+
 #[test]
 fn a_full_lane_and_a_late_clock_backdate_no_entry_however_long_the_view_timeout_is() {
     for late in [0, 1, 3] {
-        let mut shape = Shape::of(4);
-        (shape.rules.default_quota.batches_per_s, shape.tuning.view_timeout_ms) = (8, Some(60_000));
-        let mut cluster = timed(shape);
-        cluster.run_for(31 * SECOND).break_on(|it| it.agreement().is_some());
-        (0..248).for_each(|_| _ = cluster.run_for(SECOND / 4).submit_any(1, 100));
-        each(&mut cluster, ALL, Cluster::kill).release().skip_time(3 * MINUTE);
-        each(cluster.set_clock(late, -YEAR), ALL, Cluster::start);
-        let (sent, request) = (cluster.true_time(), cluster.submit_any(2, 100));
-        // The opening and the entry may each wait for the leader views.
-        assert_saved(cluster.run_for(5 * MINUTE), request, sent);
+        let [after_kills, _] = STOPS.map(|stop| {
+            let mut shape = Shape::of(4);
+            (shape.rules.default_quota.batches_per_s, shape.tuning.view_timeout_ms) =
+                (8, Some(60_000));
+            let mut cluster = timed(shape);
+            cluster.run_for(31 * SECOND).break_on(|it| it.agreement().is_some());
+            (0..248).for_each(|_| _ = cluster.run_for(SECOND / 4).submit_any(1, 100));
+            each(&mut cluster, ALL, stop).release().skip_time(3 * MINUTE);
+            each(cluster.set_clock(late, -YEAR), ALL, Cluster::start);
+            // The opening and the entry may each wait for the leader views.
+            refusals_before_all_save(&mut cluster, &[2], 8 * MINUTE)
+        });
+        assert_eq!(after_kills, 0);
     }
 }
 
-/// All stop for 3 minutes. Then they start again, one of them with a `late` clock, and the others
-/// are sent an entry each.
+/// All stop for 3 minutes, in each of the ways of [`STOPS`]. Then they start again, one of them
+/// with a `late` clock, and the others are sent an entry each. Returns the number of refusals
+/// after the power cut. After the kills there must be none.
 #[track_caller]
-fn resume_beside_a_late_clock(shape: Shape, conditions: Conditions, late: u16) {
-    let (n, mut cluster) = (shape.n as u16, timed(shape));
-    (0..n).fold(cluster.run_for(SECOND), Cluster::kill).skip_time(3 * MINUTE);
-    (0..n).fold(cluster.set_conditions(conditions).set_clock(late, -YEAR), Cluster::start);
-    let (sent, right) = (cluster.true_time(), (0..n).filter(|id| *id != late));
-    for request in Vec::from_iter(right.map(|id| cluster.submit_any(id, 100))) {
-        assert_saved(&mut cluster, request, sent);
-    }
+fn resume_beside_a_late_clock(shape: Shape, conditions: Conditions, late: u16) -> usize {
+    let [after_kills, after_boots] = STOPS.map(|stop| {
+        let (n, mut cluster) = (shape.n as u16, timed(shape.clone()));
+        (0..n).fold(cluster.run_for(SECOND), stop).skip_time(3 * MINUTE);
+        (0..n).fold(cluster.set_conditions(conditions).set_clock(late, -YEAR), Cluster::start);
+        let right = Vec::from_iter((0..n).filter(|id| *id != late));
+        refusals_before_all_save(&mut cluster, &right, 3 * MINUTE)
+    });
+    assert_eq!(after_kills, 0);
+    after_boots
 }
 
 #[test]
@@ -231,13 +259,23 @@ fn a_leader_with_a_late_clock_backdates_no_entry_however_long_the_view_timeout_i
     }
 }
 
+fn resume_on_slow_links(seed: u64) -> usize {
+    let shape = seeded(if seed & 2 == 0 { 4 } else { 7 }, seed);
+    let shape = with_leader_views(if seed & 1 == 0 { 3 } else { 0 }, shape);
+    let slow = Conditions { latency: 2 * SECOND, ..Conditions::CALM };
+    resume_beside_a_late_clock(shape, slow, (seed % 3) as u16)
+}
+
 #[test]
 fn a_late_clock_backdates_no_entry_on_slow_links() {
+    (0..24).for_each(|seed| _ = resume_on_slow_links(seed));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn right_clocks_refuse_no_entry_after_a_short_power_cut_of_all() {
     for seed in 0..24 {
-        let shape = seeded(if seed & 2 == 0 { 4 } else { 7 }, seed);
-        let shape = with_leader_views(if seed & 1 == 0 { 3 } else { 0 }, shape);
-        let slow = Conditions { latency: 2 * SECOND, ..Conditions::CALM };
-        resume_beside_a_late_clock(shape, slow, (seed % 3) as u16);
+        assert_eq!(resume_on_slow_links(seed), 0, "known issue, with seed {seed}");
     }
 }
 

@@ -6,7 +6,7 @@ use tidelog_protocol::Refusal;
 use tidelog_sim::{Cluster, Shape};
 
 use super::{
-    ALL, DAY, MINUTE, YEAR, assert_paid, assert_payments_pause, assert_saved, assert_saves,
+    ALL, DAY, Deed, MINUTE, YEAR, assert_paid, assert_payments_pause, assert_saved, assert_saves,
     doubters, each, pay, paying, seeded, set_clocks, timed,
 };
 use crate::SECOND;
@@ -264,13 +264,26 @@ fn a_validator_that_stops_with_a_wrong_clock_leaves_no_false_timestamp_behind() 
     set_clocks(&mut cluster, ALL, 0).start(0).run_until_quiet().run_until_on_time();
 }
 
-#[test]
-fn two_clocks_that_have_leapt_alike_end_no_doubt_of_a_third_while_a_peer_is_silent() {
+/// Validator 1 starts with the wrong time to which two clocks have leapt, while a peer is silent.
+/// The log must keep the true time. Returns whether that validator doubted its clock.
+fn doubts_beside_two_leapt_clocks(stop: Deed) -> bool {
     let mut cluster = timed(Shape::of(4));
     set_clocks(&mut cluster, &[0, 3], YEAR).run_for(5 * SECOND);
-    cluster.kill(2).kill(1).set_clock(1, YEAR).start(1).run_for(10 * SECOND);
-    assert_eq!(doubters(&cluster, &[1]), [1]);
+    each(&mut cluster, &[2, 1], stop).set_clock(1, YEAR).start(1).run_for(10 * SECOND);
+    let doubts = doubters(&cluster, &[1]) == [1];
     set_clocks(&mut cluster, ALL, 0).start(2).run_for(MINUTE).run_until_on_time();
+    doubts
+}
+
+#[test]
+fn two_clocks_that_have_leapt_alike_end_no_doubt_of_a_third_while_a_peer_is_silent() {
+    assert!(doubts_beside_two_leapt_clocks(Cluster::kill));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_clocks_that_have_leapt_alike_end_no_doubt_of_a_third_whose_machine_has_booted() {
+    assert!(doubts_beside_two_leapt_clocks(Cluster::cut_power), "known issue");
 }
 
 #[test]
