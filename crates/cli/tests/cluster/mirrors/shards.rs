@@ -184,7 +184,14 @@ fn a_mirror_serves_all_while_a_shard_is_dead_or_hung_and_the_others_fetch_what_i
 #[test]
 fn a_payee_takes_the_slots_of_a_dead_shard_from_another_mirror() {
     let mut market = Market::new(2, 2);
-    market.ports([6, 7]).into_iter().for_each(|port| market.pay_until_held_at(port));
+    let ports = market.ports([6, 7]);
+    ports.into_iter().for_each(|port| market.pay_until_held_at(port));
+    // On a busy machine a late batch goes to both shards, and then the other mirror is not needed.
+    until("the first shard alone holds a batch", || {
+        market.pay(1);
+        market.until_all_are_held_at(&ports);
+        !market.held_at(ports[0]).is_subset(&market.held_at(ports[1]))
+    });
     market.assert_read(&[]);
     let before = market.relayed_to(5);
     market.cluster.kill(6);
