@@ -56,3 +56,5 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [A test of the fixes of the stores and the witness](breaking-the-stores-and-the-witness.md) | A moved witness still forked the log in three ways, and two paths still deleted a last copy. |
 | [Testing the fixes to statements, offline reads and the export's late check](breaking-statements-and-offline-reads.md) | A fix had let a false statement verify, and an export went on behind a false row. |
 | [Attacking the fixes to the validators' protocol](breaking-the-protocols-fixes.md) | Wrong clocks could still move the time, and a leaver could still log twice. |
+| [A second reading of the tests that changed after 017d4a04](a-second-reading-of-changed-tests.md) | Seven tests or groups of tests had become weaker, and two promises are. |
+| [Two independent tests of the changes for speed](testing-the-changes-for-speed.md) | They found five regressions, and no lost, doubled or wrong payment. |
