@@ -31,3 +31,4 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Unchanged tests stopped testing a start with a wrong clock](tests-of-clocks-lost-their-boots.md)
 - [Three checks of the promises judged wrongly](checks-that-judged-wrongly.md)
 - [Three limits that were reported as bugs, and break no promise](reported-and-left.md)
+- [A test of the mesh failed on a time that ran backwards](a-test-polled-the-pacer-ahead-of-its-clock.md)

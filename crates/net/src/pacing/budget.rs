@@ -83,7 +83,7 @@ impl Budget {
 
     pub fn spending(&self, now: Duration) -> Spending {
         let (bytes, at) = self.spent_lately;
-        let lately = bytes * (-(now - at).div_duration_f64(soundings::MOMENT)).exp();
+        let lately = bytes * (-now.saturating_sub(at).div_duration_f64(soundings::MOMENT)).exp();
         Spending { rate: self.capacity.rate, all: self.spent, lately }
     }
 
