@@ -54,8 +54,7 @@ const REFUSED: &[(&str, &str, &str)] = &[
     (
         "CREATE TRIGGER t BEFORE UPDATE ON @_position FOR EACH ROW EXECUTE FUNCTION skip()",
         "has not stored",
-        "DROP TRIGGER t ON @_position;
-         CREATE TRIGGER t BEFORE UPDATE ON @_position FOR EACH ROW WHEN (false) EXECUTE FUNCTION skip()",
+        "DROP TRIGGER t ON @_position",
     ),
     ("CREATE RULE r AS ON INSERT TO @ DO ALSO NOTIFY books", "the rule r", "DROP RULE r ON @"),
     (

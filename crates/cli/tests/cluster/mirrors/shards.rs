@@ -192,6 +192,7 @@ fn a_payee_takes_the_slots_of_a_dead_shard_from_another_mirror() {
         market.until_all_are_held_at(&ports);
         !market.held_at(ports[0]).is_subset(&market.held_at(ports[1]))
     });
+    market.until_all_are_held_at(&market.ports([8, 9]));
     market.assert_read(&[]);
     let before = market.relayed_to(5);
     market.cluster.kill(6);

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tidelog_sim::{Cluster, Shape};
 
 use super::{
-    ALL, DAY, HOUR, MINUTE, YEAR, assert_paid, assert_saves, doubters, paying, set_clocks, timed,
+    ALL, DAY, HOUR, MINUTE, YEAR, assert_paid, assert_saves, doubters, each, paying, set_clocks,
+    timed,
 };
 use crate::SECOND;
 
@@ -96,6 +97,16 @@ fn one_fast_clock_holds_up_nothing_in_its_lane_after_any_outage() {
             assert_saves(&mut cluster, (fast + 1) % 4);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_founder_with_a_fast_clock_holds_up_nothing_in_its_lane() {
+    let mut cluster = Cluster::of(Shape { hands_over: true, ..Shape::of(4) });
+    each(&mut cluster, ALL, Cluster::cut_power).set_clock(1, 8 * 3600);
+    each(&mut cluster, ALL, Cluster::start).submit_any(1, 100);
+    let barrier = cluster.run_for(MINUTE).read_current(1);
+    assert!(cluster.run_for(5 * SECOND).is_saved(barrier), "known issue");
 }
 
 /// The two histories of the proof that this cannot be had beside the first test of this file.
