@@ -278,12 +278,81 @@ And have the fixes since 0.4.0 cost anything at full size? `giant-128` and `all-
 One machine holds a quarter of the validators, where a lane has four times the quota of batches and a leader a quarter of the voters, so it cannot say. `iso-128` needs 203 machines, and the other files 131.
 Each file is cut to the seconds that matter. The packets have 9,000 bytes this time, since the machines' tunnels limited the mirrors at 1,500.
 
+### The answer, for 017d4a04
+
+These are one run each, with 0.02% of loss between the sites. Other tenants took 3 to 4% of the median machine's processors, and up to 61%. No answer was wrong.
+
+| | `iso-128`, 15 to 50 s | `giant-128`, 25 to 42 s | `drop-128`, the drop's first 25 s | `liars-128`, the first 35 s of lies |
+| --- | --- | --- | --- | --- |
+| **until saved** | **1,240 / 3,072** | **776 / 7,808** | **808 / 3,520** | **1,272 / 2,496** |
+| the limit | 348 / 455 | 325 / 453 | 347 / 452 | 326 / 455 |
+| first offer until half of the machines have voted | 258 / 725 | 217 / 582 | 179 / 258 | 189 / 273 |
+| until 90% have | 374 / 1,204 | 283 / 957 | 343 / 390 | 255 / 398 |
+| until the last has | 743 / 1,793 | 438 / 1,138 | 445 / 1,937 | 407 / 14,082 |
+| first offer until half of the machines have the block | 936 / 2,515 | 664 / 1,969 | 646 / 1,790 | 1,064 / 2,131 |
+| until 90% have | 967 / 2,564 | 692 / 1,998 | 676 / 1,891 | 1,131 / 2,206 |
+| until the last has | 1,500 / 3,398 | 879 / 2,052 | 981 / 3,471 | 1,164 / 2,235 |
+| the block until two mirrors have its contents | 882 / 1,617 | 75 / 586 | 50 / 299 | 68 / 963 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 49%, 70% | 37%, 58% | 40%, 59% | 41%, 60% |
+| cores waiting for the disk | 3%, 4% | 5%, 5% | 4%, 5% | 4%, 4% |
+| the uplink in use | 37%, 78% | 21%, 48% | 24%, 49% | 19%, 33% |
+
+**The machines mostly waited.** The last ones were again those that had lost over half of their processors.
+
+- The giant was 2.5 s behind at once, and 0.15 s more each second, while its gateway took 0.75 cores. It had 32 batches of 4 MB under way in seven lanes, and one late batch stopped all for a second. [Batches are now sized by their lanes](decisions/gateway/batches-sized-by-their-lanes.md), and [its driver only decides](decisions/gateway/a-driver-that-only-decides.md).
+- A slow certificate of `iso-128` was nearly always an overflow of its owner's own uplink, which [the mesh now sounds](decisions/network/sounding-the-uplink.md). Shards are now [dealt to by their reports](decisions/reading/dealing-by-reports.md).
+- We had blamed the place of the next leader for the liars' first seconds. [It hardly matters.](decisions/agreement/the-first-seconds-of-a-fault.md)
+- The arithmetic of the two new files holds. `all-at-once-128` missed only its longest wait, with 7.8 s.
+
+## The tenth question for many machines
+
+This question was settled before the runs, and written down after them. What does each group of those changes gain at full size, and which bounds hold with all of them? The models have no packet loss and no slow machines, so they cannot say.
+
+Each column is one run of each file, on other machines than the column before. The first three use the files that were cut short, which gives the first seconds of a fault more weight. All have packets of 9,000 bytes. No answer was wrong.
+
+| p99 until saved, and at the payee, ms | 017d4a04 | with soundings and the new driver | with lanes' sizes, dealing and leaders too | with all, on the whole files | bounds |
+| --- | --- | --- | --- | --- | --- |
+| stolen from the median machine | 3 to 4% | 11 to 12% | 2 to 3% | 3 to 5% | |
+| `iso-128` | 3,087, 4,959 | 2,543, 11,263 | 1,519, 2,095 | 1,639, 2,175 | 2,000, 3,000 |
+| `giant-128`, the giant | 9,407, 9,343 | 7,007, 6,879 | 1,711, 2,159 | **9,727**, **9,983** | 2,000, 3,000 |
+| `drop-128` | 3,119, 4,063 | 2,799, 3,375 | 2,719, 3,023 | **1,663**, 2,463 | 1,500, 2,500 |
+| its longest wait | 5,624 | 7,861 | 6,507 | **4,913** | 4,000 |
+| `liars-128` | 2,463, 4,095 | | 2,079, 4,063 | **2,671**, **4,895** | 2,500, 3,500 |
+| `all-at-once-128`, always whole | 2,031, 2,943 | | | 1,119, 2,527 | 2,500, 5,000 |
+| its longest wait | 7,845 | | | 5,127 | 6,000 |
+
+The last build is that of 0a270983, before it was rebased, with a draft of the next commit. It lacks the later mends of buckets, of cut-off shards, of tails and of early cuts. Its phases were these:
+
+| | `iso-128`, 15 to 90 s | `giant-128`, 25 to 90 s | `drop-128`, 40 to 89 s | `liars-128`, 20 to 120 s |
+| --- | --- | --- | --- | --- |
+| **until saved** | **932 / 1,632** | **680 / 9,600** | **772 / 1,112** | **1,192 / 1,832** |
+| the limit | 344 / 450 | 322 / 450 | 344 / 451 | 323 / 450 |
+| first offer until half of the machines have voted | 244 / 349 | 203 / 265 | 177 / 249 | 184 / 267 |
+| until 90% have | 351 / 451 | 267 / 362 | 343 / 367 | 340 / 397 |
+| until the last has | 439 / 848 | 297 / 583 | 379 / 808 | 370 / 17,437 |
+| first offer until half of the machines have the block | 654 / 1,269 | 536 / 1,128 | 608 / 800 | 1,009 / 1,539 |
+| until 90% have | 680 / 1,296 | 570 / 1,183 | 642 / 834 | 1,068 / 1,604 |
+| until the last has | 817 / 1,453 | 607 / 1,241 | 766 / 1,266 | 1,102 / 1,667 |
+| the block until two mirrors have its contents | 204 / 500 | 72 / 317 | 57 / 91 | 81 / 1,224 |
+| cores busy, with what was stolen: the median machine, and the 90th percentile | 53%, 69% | 38%, 53% | 40%, 56% | 39%, 57% |
+| cores waiting for the disk | 4%, 5% | 5%, 6% | 5%, 6% | 4%, 5% |
+| the uplink in use | 46%, 76% | 20%, 45% | 23%, 40% | 19%, 33% |
+
+The machines that voted last had lost 24 to 43% of their processors. The very late votes of `liars-128` are probably those of the liars that hung.
+
+- **A mirror that is behind now fills its links.** In a further run of `iso-128`, one coordinator was paused for 12 s. Its shards then used about 85% of their links, took in 1.8 times the log, and had caught up 21 s later.
+- **The giant passed on one machine, and missed on another.** Its gateway's machine was 73% busy in the run that passed. In the last run it was 86% busy, much of that in the kernel's threads for its disk, and the giant had 28,200 of its 32,000 saved.
+  On those same machines the build that had passed then had a p99 of 3,551 ms, and the last build 8,383, in one cut run each. The giant's machine lost 2% and 6% in those. So the machine explains a part, and **the later changes to the gateway's policy may have cost the rest.**
+- Offered 44,000 a second, which is 80% of its link, the giant had 26,200 saved on that machine.
+
 ## What stands in the way
 
-The next gains lie in how machines coordinate, in this order:
+1. **A giant firm's machine.** Four slow cores that it shares with a validator are full at 26,000 to 31,000 payments of 2 KB a second. No run gave it a machine of its own. A gateway writes each payment twice, and writing it once needs a new format of its folder.
+2. **The drop's first seconds.** Firms on good links wait 2.1 s for two seconds, since the mesh needs 0.7 s to measure a fallen link, and a change of leader takes another second.
+   A thin firm waits up to 4.9 s, where its link would allow about 2.3. Its batches at home are sent again only after 1.5 s, behind newer ones, and late uploads are repeated through the same full link.
+3. **Agreement beside f liars.** Every quorum then needs the farthest region and the slowest machine, so a block takes 1.0 s in place of 0.5, and the first seconds add one change of leader. About a second of the payee's wait is not traced.
+4. The 170 ms of a good day that lie outside the way from the first offer to the block. About 100 of them pass while a payment waits for its account's next batch.
 
-1. The first seconds of the drop, and of lies. A leader's view takes 1.2 s to fail, the rotation does not know who is well placed, and a firm whose own link falls waits 4 to 6 s.
-2. With payments of 2 KB, the backlog of a cold start, which large firms and mirrors need 15 to 60 s to work off. After it, the quota of batches pushes load onto thin lanes, whose untested links state twice their speed.
-3. The 170 ms of a good day that lie outside the way from the first offer to the block.
+On one quiet machine, `large-firm-20`, `thin-uplinks-10`, `return-16`, `shards-32` and `overload-7` still [miss their bounds](../docs/performance.md#one-machine). The last is no regression: side by side on a busy machine, 0.4.0 saved 53,900 a second there, 017d4a04 53,800, and a build with the changes for speed 59,200.
 
-The measurements need better machines too. A gateway shares its machine with a validator, and the tunnel limits a mirror without shards.
+The measurements need better machines too, since a gateway shares its four cores with a validator and a tunnel.
