@@ -128,13 +128,14 @@ pub async fn run(args: Args) -> Result<()> {
     let cluster = args.access.load_with(proofs.as_ref())?;
     let remembered_payments = (u64::from(args.read_mb) * MB / REMEMBERED_BYTES) as usize;
     let (mut key_file, mut key, mut device) = (None, None::<PayerKey>, None);
+    let refused_pin = args.dir.as_ref().map(|dir| dir.join(state::REFUSED_PIN));
     match args.payer_key.as_deref().map(PayerKeyChoice::parse).transpose()? {
         Some(PayerKeyChoice::File(path)) => {
             (key, key_file) = (Some(read_secret(&path)?), Some(path))
         }
         Some(PayerKeyChoice::Device(uri)) => tokio::select! {
             () = &mut stop => return Ok(()),
-            started = Device::start(uri) => device = Some(started?),
+            started = Device::start(uri, refused_pin) => device = Some(started?),
         },
         None => {}
     }

@@ -29,7 +29,7 @@ pub fn with_devices<T>(uris: &[PathBuf], enrol: impl FnOnce(&[DeviceSigner]) -> 
         let PayerKeyChoice::Device(uri) = PayerKeyChoice::parse(uri)? else {
             bail!("--payer-key is no pkcs11: URI\nremedy: leave it out to get a key in a file");
         };
-        let mut token = Token::new(uri)?;
+        let mut token = Token::new(uri, None)?;
         let public = token.public().context("the HSM does not give the key")?;
         ensure!(
             keys.iter().all(|(known, _)| *known != public),

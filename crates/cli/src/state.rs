@@ -25,3 +25,6 @@ pub fn proofs(chosen: Option<PathBuf>) -> Option<ProofStore> {
 
 /// The folder in there, or in a gateway's, for the progress of long looks back.
 pub const MEMOS: &str = "memos";
+
+/// The file in a gateway's folder that says which version of the PIN's file its HSM has refused.
+pub const REFUSED_PIN: &str = "refused-pin";

@@ -6,6 +6,7 @@
 //! With nothing to sign it tries the device by itself, so that a fault shows before a payment comes.
 
 use std::collections::VecDeque;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -101,9 +102,10 @@ impl Job {
 
 impl Device {
     /// Loads the module, and waits for its first answer, or until that is overdue. It fails only
-    /// for a mistake in `uri`, and goes on looking for a key that it has not found.
-    pub async fn start(uri: KeyUri) -> Result<Self, TokenError> {
-        let token = Token::new(uri)?;
+    /// for a mistake in `uri`, and goes on looking for a key that it has not found. The `note`
+    /// is that of [`Token::new`].
+    pub async fn start(uri: KeyUri, note: Option<PathBuf>) -> Result<Self, TokenError> {
+        let token = Token::new(uri, note)?;
         let health = watch::Sender::new(Err(TokenError("it has not answered yet".into())));
         let shared = Arc::new(Shared { work: Mutex::default(), changed: Condvar::new(), health });
         let mut first_answer = shared.health.subscribe();

@@ -2,9 +2,11 @@
 //!
 //! After any failure the module is shut down and started again, since only that makes some of them
 //! find a device that has come back. A PIN that the device has refused is not tried again until
-//! its file is rewritten, because a few wrong tries lock a token.
+//! its file is rewritten, because a few wrong tries lock a token. A note keeps that across restarts,
+//! and a token's last try is never spent.
 
-use std::time::SystemTime;
+use std::fs;
+use std::path::PathBuf;
 
 use cryptoki::context::{CInitializeArgs, CInitializeFlags, Function, Pkcs11};
 use cryptoki::error::{Error, RvError};
@@ -16,6 +18,7 @@ use cryptoki::slot::Slot;
 use cryptoki::types::AuthPin;
 use ed25519_dalek::VerifyingKey;
 use tidelog_core::{PayerPublicKey, Signature, read_secret_text};
+use tidelog_files::{PRIVATE, create_unsynced_folders, write_file};
 
 use crate::uri::KeyUri;
 
@@ -41,7 +44,9 @@ pub struct Token {
     /// The key that it first found. No other signs in its place.
     public: Option<VerifyingKey>,
     /// When the PIN's file was written, if the device has refused what that holds.
-    refused_pin: Option<Option<SystemTime>>,
+    refused_pin: Option<String>,
+    /// The file that holds the same.
+    note: Option<PathBuf>,
 }
 
 struct Login {
@@ -51,8 +56,9 @@ struct Login {
 }
 
 impl Token {
-    /// Loads the module, and checks that the PIN can be read. It needs no device.
-    pub fn new(uri: KeyUri) -> Result<Self, TokenError> {
+    /// Loads the module, and checks that the PIN can be read. It needs no device. The file `note`
+    /// tells it and its successors of a PIN that was refused.
+    pub fn new(uri: KeyUri, note: Option<PathBuf>) -> Result<Self, TokenError> {
         read_pin(&uri)?;
         let module = Pkcs11::new(&uri.module).map_err(|error| {
             TokenError(format!(
@@ -60,7 +66,8 @@ impl Token {
                  remedy: give `module-path` the library of the HSM's maker"
             ))
         })?;
-        Ok(Self { uri, module, login: None, public: None, refused_pin: None })
+        let refused_pin = note.as_ref().and_then(|it| fs::read_to_string(it).ok());
+        Ok(Self { uri, module, login: None, public: None, refused_pin, note })
     }
 
     /// The public half of the key.
@@ -95,27 +102,37 @@ impl Token {
 
     fn log_in(&mut self) -> Result<Login, TokenError> {
         let written = self.uri.pin_file.metadata().and_then(|it| it.modified()).ok();
+        let written = format!("{written:?}");
         let refused = || {
             let why = "it has refused the PIN, which is tried again once the file of `pin-source` \
                        is rewritten";
             TokenError(why.into())
         };
-        if self.refused_pin == Some(written) {
+        if self.refused_pin.as_ref() == Some(&written) {
             return Err(refused());
         }
         let pin = read_pin(&self.uri)?;
         // This fails if the module has not been started yet.
         _ = self.module.clone().finalize();
-        self.module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))?;
+        match self.module.initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK)) {
+            Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => {}
+            Err(other) => return Err(other.into()),
+        }
+        let slot = self.slot()?;
+        if self.module.get_token_info(slot)?.user_pin_final_try() {
+            let why = "one more wrong PIN would lock it, so none is tried; log in once with its \
+                       maker's tools";
+            return Err(TokenError(why.into()));
+        }
         // That also closes all sessions, including those that a device has lost.
-        let session = self.module.open_ro_session_no_drop(self.slot()?)?;
+        let session = self.module.open_ro_session_no_drop(slot)?;
         match session.login(UserType::User, Some(&pin)) {
             Ok(()) | Err(Error::Pkcs11(RvError::UserAlreadyLoggedIn, _)) => {}
             Err(Error::Pkcs11(
                 RvError::PinIncorrect | RvError::PinInvalid | RvError::PinLenRange,
                 Function::Login,
             )) => {
-                self.refused_pin = Some(written);
+                self.note_refusal(written);
                 return Err(refused());
             }
             Err(other) => return Err(other.into()),
@@ -134,19 +151,36 @@ impl Token {
         Ok(Login { session, key, public })
     }
 
+    fn note_refusal(&mut self, written: String) {
+        let write = |note: &PathBuf| {
+            note.parent().map_or(Ok(()), |it| create_unsynced_folders(it, 0o700))?;
+            write_file(note, written.as_bytes(), PRIVATE)
+        };
+        if let Some(Err(error)) = self.note.as_ref().map(write) {
+            tracing::warn!(
+                "cannot note that the PIN was refused, so a restart tries it again: {error}"
+            );
+        }
+        self.refused_pin = Some(written);
+    }
+
     fn slot(&self) -> Result<Slot, TokenError> {
+        let mut failure = None;
         let is_named = |slot: &Slot| {
-            self.module.get_token_info(*slot).is_ok_and(|it| {
+            let info = self.module.get_token_info(*slot).map_err(|error| failure = Some(error));
+            info.is_ok_and(|it| {
                 let names = [it.label(), it.serial_number(), it.manufacturer_id(), it.model()];
                 let mut pairs = self.uri.token.iter().zip(names);
                 it.token_initialized()
                     && pairs.all(|(wanted, name)| wanted.iter().all(|it| it == name.as_bytes()))
             })
         };
-        only(
-            Vec::from_iter(self.module.get_slots_with_token()?.into_iter().filter(is_named)),
-            "token",
-        )
+        let found =
+            Vec::from_iter(self.module.get_slots_with_token()?.into_iter().filter(is_named));
+        match failure {
+            Some(error) if found.is_empty() => Err(error.into()),
+            _ => only(found, "token"),
+        }
     }
 
     fn find(

@@ -8,7 +8,7 @@
 typedef unsigned long Word;
 
 // CK_FUNCTION_LIST: a version, and the functions in the order of the standard.
-enum { FINALIZE = 1, LOGIN = 18, SIGN = 43 };
+enum { FINALIZE = 1, TOKEN_INFO = 6, LOGIN = 18, SIGN = 43 };
 typedef struct {
     unsigned char version[2];
     void *functions[68];
@@ -23,6 +23,19 @@ static Word login(Word session, Word user, void *pin, Word length) {
     fputc('.', logins);
     fclose(logins);
     return ((Word(*)(Word, Word, void *, Word))real->functions[LOGIN])(session, user, pin, length);
+}
+
+// The start of CK_TOKEN_INFO.
+typedef struct {
+    char names[96];
+    Word flags;
+} Info;
+
+static Word token_info(Word slot, Info *info) {
+    const Word final_try = 0x20000;
+    Word result = ((Word(*)(Word, Info *))real->functions[TOKEN_INFO])(slot, info);
+    if (exists("hsm-has-one-try")) info->flags |= final_try;
+    return result;
 }
 
 static Word sign(Word session, void *data, Word length, unsigned char *signature, Word *size) {
@@ -44,6 +57,7 @@ Word C_GetFunctionList(List **list) {
     Word (*get)(List **) = dlsym(dlopen(SOFTHSM, RTLD_NOW), "C_GetFunctionList");
     Word result = get(&real);
     own = *real;
+    own.functions[TOKEN_INFO] = token_info;
     own.functions[LOGIN] = login;
     own.functions[SIGN] = sign;
     *list = &own;

@@ -11,7 +11,7 @@ use tidelog_core::{PayerKey, read_secret};
 use super::admission::{CA, start_locked};
 use super::handovers::Load;
 use super::harness::*;
-use crate::harness::{Cluster, until};
+use crate::harness::{Cluster, TIMEOUT, until};
 
 const SOFTHSM: &str = "/usr/lib/softhsm/libsofthsm2.so";
 const PIN: &str = "pin-86420975";
@@ -198,6 +198,31 @@ async fn a_gateway_waits_for_its_hsm_and_tries_a_wrong_pin_once_and_never_shows_
     for text in texts {
         assert!(!text.contains(PIN) && !text.contains("pin-wrong"), "{text}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs SoftHSM"]
+async fn restarts_try_a_wrong_pin_once_and_never_spend_a_tokens_last_try() {
+    let cluster = with_hsm(Cluster::running(4));
+    let logins = || fs::read_to_string(cluster.path("hsm-logins")).unwrap();
+    write_pin(&cluster, "pin-wrong");
+    for _ in 0..3 {
+        let (_gateway, app) = start(&cluster, &IN_HSM);
+        until_refused_for(&app, "refused the PIN").await;
+        assert_eq!(logins(), ".");
+    }
+    set_fault(&cluster, "has-one-try", true);
+    write_pin(&cluster, PIN);
+    let (_gateway, app) = start(&cluster, &IN_HSM);
+    until_refused_for(&app, "one more wrong PIN").await;
+    assert_eq!(logins(), ".");
+    set_fault(&cluster, "has-one-try", false);
+    app.pay("key", "", "10").await;
+}
+
+async fn until_refused_for(app: &App, why: &str) {
+    let refused = async { while !send(app.get("/readyz")).await.1.to_string().contains(why) {} };
+    tokio::time::timeout(TIMEOUT, refused).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
