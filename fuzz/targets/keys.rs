@@ -8,7 +8,8 @@ use tidelog_hsm::KeyUri;
 
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     let mut stream = tokio::io::join(bytes, tokio::io::sink());
-    let proven = tidelog_listener::receive_key_proof(&mut stream, &Binding([7; 32])).now_or_never();
+    let proven = tidelog_listener::receive_key_proof(&mut stream, &Binding([7; 32]), |_| true)
+        .now_or_never();
     for key in proven.unwrap().unwrap_or_default() {
         assert!(matches!(key, MemberKey::View(key) if !key.is_sound()));
     }

@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Cluster, Digest, FileError, Hasher, Mirror, MirrorTable, Mirrors, Node, NodeId, read_text,
-    read_toml,
+    Cluster, Digest, Excess, FileError, Hasher, Mirror, MirrorTable, Mirrors, Node, NodeId,
+    Verifier, read_text, read_toml,
 };
 use tidelog_node::config::MirrorKey;
 use tidelog_node::found::{cannot_write, create_mirror, edit_file, write_file};
@@ -160,6 +160,10 @@ fn changed(
         .with_mirrors(list, agree)
         .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?
         .mirrors;
+    let (founders, rules) = (cluster.charter(), cluster.committee.rules());
+    let [before, after] = [&cluster.mirrors, &mirrors]
+        .map(|it| Excess::beside(founders.terms(), it, &rules.payers, &rules.parties));
+    after.within(before).map_err(|it| FileError::new(path, it, Excess::REMEDY))?;
 
     let text = read_text(path).map_err(|error| cannot_write(path, error))?;
     let mut document: DocumentMut = text.parse().map_err(|error| cannot_write(path, error))?;

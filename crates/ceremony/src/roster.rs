@@ -12,8 +12,8 @@ use rustls_pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tidelog_core::codec::{self, fixed};
 use tidelog_core::{
-    Addresses, Digest, FileError, Hasher, KeyRetention, LaneRates, Member, Operator, Parties,
-    Payers, Quota, Seat, SecretKeys, Terms, Thresholds, read_toml,
+    Addresses, Digest, Excess, FileError, Hasher, KeyRetention, LaneRates, Member, Mirrors,
+    Operator, Parties, Payers, Quota, Seat, SecretKeys, Terms, Thresholds, read_toml,
 };
 
 use super::encryption::{self, DecryptionKey};
@@ -326,6 +326,12 @@ impl Roster {
             hasher = hasher.bytes(&terms(application, keys, encryption_key));
         }
         let (payers, parties) = gather_payers(exchange)?;
+        let holders =
+            members.iter().map(|it| (&it.application.operator, &it.application.addresses));
+        let excess = Excess::of(holders, &Mirrors::default(), &payers, &parties);
+        excess
+            .within(Excess::default())
+            .map_err(|it| FileError::new(exchange, it, Excess::REMEDY))?;
         let digest = hasher.digest(&payers.fingerprint()).bytes(&codec::encode(&parties)).finish();
         Ok(Self { digest, members, payers, parties })
     }

@@ -1,6 +1,7 @@
 //! The client's end of the proof by which it is admitted as the holder of a key of the charter
 //! (rule Y7). `tidelog_core` has its format.
 
+use std::collections::HashMap;
 use std::io;
 use std::path::PathBuf;
 use std::pin::Pin;
@@ -11,7 +12,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tidelog_core::{
-    Binding, KEY_PROOF_ALPN, KeyOffer, PayerKey, PayerProof, ViewKey, ViewKeyFile, ViewProof,
+    Binding, KEY_PROOF_ALPN, KEY_PROOFS_ALPN, KeyOffer, PayerKey, PayerProof, ViewKey, ViewKeyFile,
+    ViewProof,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_rustls::client::TlsStream;
@@ -63,9 +65,11 @@ impl MemberKeys {
         mut stream: TlsStream<S>,
     ) -> io::Result<Proven<TlsStream<S>>> {
         let (_, tls) = stream.get_ref();
-        if tls.alpn_protocol() != Some(KEY_PROOF_ALPN) {
-            return Ok(Proven { stream, outdated: None });
-        }
+        let most = match tls.alpn_protocol() {
+            Some(KEY_PROOFS_ALPN) => u8::MAX.into(),
+            Some(KEY_PROOF_ALPN) => ViewProof::MOST,
+            _ => return Ok(Proven { stream, outdated: None }),
+        };
         if tls.protocol_version() != Some(ProtocolVersion::TLSv1_3) {
             return Err(io::Error::other("a key is proven only over TLS 1.3"));
         }
@@ -77,7 +81,7 @@ impl MemberKeys {
             stream.write_all(&proof.to_bytes()).await?;
             None
         } else {
-            self.prove_view_keys(&mut stream, &binding).await?;
+            self.prove_view_keys(&mut stream, &binding, most).await?;
             self.payer.as_ref().map(|it| it.until_in_order().fuse().boxed())
         };
         stream.flush().await?;
@@ -88,8 +92,9 @@ impl MemberKeys {
         &self,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
         binding: &Binding,
+        most: usize,
     ) -> io::Result<()> {
-        let keys = self.newest_view_keys();
+        let keys = self.newest_view_keys(most);
         if keys.is_empty() {
             return stream.write_u8(KeyOffer::Nothing as u8).await;
         }
@@ -104,14 +109,21 @@ impl MemberKeys {
         stream.write_all(&answer).await
     }
 
-    fn newest_view_keys(&self) -> Vec<ViewKey> {
+    /// The newest key of every party comes before the second newest of any.
+    fn newest_view_keys(&self, most: usize) -> Vec<ViewKey> {
         // A file that cannot be read is reported where a payment needs its keys.
         let filed = self.files.iter().flat_map(|it| ViewKeyFile::read(it)).flat_map(|it| it.keys);
         let filed = Vec::from_iter(filed);
         let mut known = self.view_keys.lock();
         known.retain(|it| !filed.contains(it));
         known.extend(filed);
-        known.iter().rev().take(ViewProof::MOST).cloned().collect()
+        let mut counts = HashMap::<_, usize>::new();
+        let ranked = known.iter().rev().map(|key| {
+            (*counts.entry(&key.party).and_modify(|newer| *newer += 1).or_default(), key)
+        });
+        let mut ranked = Vec::from_iter(ranked.filter(|(newer, _)| *newer < ViewProof::MOST));
+        ranked.sort_by_key(|(newer, _)| *newer);
+        ranked.into_iter().take(most).map(|(_, key)| key.clone()).collect()
     }
 }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use tidelog_core::{KEY_PROOF_ALPN, NodeId, read_text};
+use tidelog_core::{KEY_PROOF_ALPN, KEY_PROOFS_ALPN, NodeId, read_text};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::rustls::crypto::CryptoProvider;
@@ -106,7 +106,8 @@ impl Tls {
             }
             None => builder.with_no_client_auth(),
         };
-        config.alpn_protocols = keys.map(|_| KEY_PROOF_ALPN.into()).into_iter().collect();
+        config.alpn_protocols =
+            keys.iter().flat_map(|_| [KEY_PROOFS_ALPN, KEY_PROOF_ALPN]).map(Vec::from).collect();
         config.alpn_protocols.push(b"h2".into());
         Ok(Arc::new(Self { connector: Arc::new(config).into(), host, keys: keys.cloned() }))
     }

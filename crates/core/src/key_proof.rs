@@ -22,6 +22,8 @@ use crate::{Digest, Hasher, PayerKey, PayerPublicKey, Signature, ViewKey, ViewPu
 
 /// The name in TLS of HTTP/2 with a proof before it.
 pub const KEY_PROOF_ALPN: &[u8] = b"tidelog-key/1";
+/// The same at a port that takes more than [`ViewProof::MOST`] proofs.
+pub const KEY_PROOFS_ALPN: &[u8] = b"tidelog-key/2";
 
 /// A key by which a charter admits its holder to every client port.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -134,8 +136,8 @@ impl Challenge {
 pub struct ViewProof(pub [[u8; 32]; 2]);
 
 impl ViewProof {
-    /// The most on one connection. A gateway that has missed a charter cannot know which of its
-    /// keys is listed, so it proves several.
+    /// The most for one party, and the most that a port checks whatever their keys. A gateway that
+    /// has missed a charter cannot know which of its keys is listed, so it proves several.
     pub const MOST: usize = 8;
 
     /// The answer of `key` to the public half of a `challenge`.
@@ -144,12 +146,17 @@ impl ViewProof {
         Self([public, binding.mac(shared, challenge, public).finalize().into_bytes().into()])
     }
 
+    /// The key that it claims to prove.
+    pub fn claim(&self) -> MemberKey {
+        MemberKey::View(ViewPublicKey(self.0[0]))
+    }
+
     /// The key that it proves on the connection with this `binding`. Anybody can prove a key of
     /// small order, and no charter lists one.
     pub fn verify(&self, challenge: &Challenge, binding: &Binding) -> Option<MemberKey> {
         let [key, tag] = self.0;
         let shared = MontgomeryPoint(key).mul_clamped(challenge.secret);
         let holds = binding.mac(shared, challenge.public, key).verify_slice(&tag).is_ok();
-        holds.then_some(MemberKey::View(ViewPublicKey(key)))
+        holds.then(|| self.claim())
     }
 }

@@ -181,6 +181,10 @@ impl<R: Role> AccessList<R> {
         self.state.lock().tls.clone()
     }
 
+    pub(crate) fn lists(&self, key: MemberKey) -> bool {
+        self.state.lock().clients.contains_key(&Credential::Key(key))
+    }
+
     pub(crate) fn add_newcomer(&self, connection: Arc<Connection>) {
         let mut state = self.state.lock();
         state.newcomers.add(connection);

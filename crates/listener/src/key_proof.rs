@@ -4,8 +4,8 @@
 use std::io;
 
 use tidelog_core::{
-    Binding, Challenge, Digest, KEY_PROOF_ALPN, KeyOffer, MemberKey, PayerProof, PayerPublicKey,
-    Signature, ViewProof,
+    Binding, Challenge, Digest, KEY_PROOF_ALPN, KEY_PROOFS_ALPN, KeyOffer, MemberKey, PayerProof,
+    PayerPublicKey, Signature, ViewProof,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::rustls::{ProtocolVersion, ServerConnection};
@@ -13,7 +13,7 @@ use tokio_rustls::rustls::{ProtocolVersion, ServerConnection};
 /// The binding of a connection whose caller will send a proof. Only TLS 1.3 has one that a node
 /// cannot bring about on a second connection.
 pub fn binding(tls: &ServerConnection) -> io::Result<Option<Binding>> {
-    if tls.alpn_protocol() != Some(KEY_PROOF_ALPN) {
+    if !matches!(tls.alpn_protocol(), Some(KEY_PROOF_ALPN | KEY_PROOFS_ALPN)) {
         return Ok(None);
     }
     if tls.protocol_version() != Some(ProtocolVersion::TLSv1_3) {
@@ -23,10 +23,12 @@ pub fn binding(tls: &ServerConnection) -> io::Result<Option<Binding>> {
     exported.map(|it| Some(Binding(it))).map_err(io::Error::other)
 }
 
-/// The keys that the caller proves. It fails if any proof is false.
+/// The keys that the caller proves. It fails if any proof is false. After the first few view keys
+/// it passes over those that are not listed, so that a stranger cannot keep it computing.
 pub async fn receive_key_proof(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     binding: &Binding,
+    is_listed: impl Fn(MemberKey) -> bool,
 ) -> io::Result<Vec<MemberKey>> {
     let is_false = || io::Error::other("the proof of a key is false");
     match KeyOffer::from_byte(stream.read_u8().await?).ok_or_else(is_false)? {
@@ -47,14 +49,14 @@ pub async fn receive_key_proof(
             stream.write_all(&challenge.public).await?;
             stream.flush().await?;
             let count = usize::from(stream.read_u8().await?);
-            if count > ViewProof::MOST {
-                return Err(io::Error::other("it proves too many keys"));
-            }
-            let mut keys = Vec::with_capacity(count);
-            for _ in 0..count {
+            let mut keys = Vec::new();
+            for place in 0..count {
                 let mut proof = ViewProof(Default::default());
                 stream.read_exact(proof.0.as_flattened_mut()).await?;
-                keys.push(proof.verify(&challenge, binding).ok_or_else(is_false)?);
+                let key = proof.claim();
+                if place < ViewProof::MOST || (is_listed(key) && !keys.contains(&key)) {
+                    keys.push(proof.verify(&challenge, binding).ok_or_else(is_false)?);
+                }
             }
             Ok(keys)
         }

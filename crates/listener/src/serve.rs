@@ -44,7 +44,7 @@ pub async fn run<R: Role>(
             return serve_http(&connection, socket, Proven::default(), &access, &routes).await;
         };
         let Ok(mut stream) = tls.acceptor.accept(socket).await else { return };
-        match take_proofs(&mut stream).await {
+        match take_proofs(&mut stream, &access).await {
             Ok(proven) => serve_http(&connection, stream, proven, &access, &routes).await,
             Err(error) => tracing::debug!(%error, "a client's connection failed"),
         }
@@ -64,13 +64,14 @@ pub async fn run<R: Role>(
     access.forget(&connection);
 }
 
-async fn take_proofs(
+async fn take_proofs<R: Role>(
     stream: &mut TlsStream<impl AsyncRead + AsyncWrite + Unpin>,
+    access: &AccessList<R>,
 ) -> std::io::Result<Proven> {
     let (_, tls) = stream.get_ref();
     let certificate = tls.peer_certificates().and_then(<[_]>::first).map(|leaf| Digest::of(leaf));
     let keys = match binding(tls)? {
-        Some(binding) => receive_key_proof(stream, &binding).await?,
+        Some(binding) => receive_key_proof(stream, &binding, |key| access.lists(key)).await?,
         None => Vec::new(),
     };
     Ok(Proven { certificate, keys })

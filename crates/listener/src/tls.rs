@@ -67,7 +67,8 @@ impl Tls {
     #[must_use]
     pub fn with_key_proofs(self) -> Self {
         let mut server = ServerConfig::clone(self.acceptor.config());
-        server.alpn_protocols.insert(0, tidelog_core::KEY_PROOF_ALPN.into());
+        let names = [tidelog_core::KEY_PROOFS_ALPN, tidelog_core::KEY_PROOF_ALPN];
+        server.alpn_protocols.splice(..0, names.map(Vec::from));
         Self { acceptor: Arc::new(server).into(), ..self }
     }
 

@@ -65,6 +65,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A pending list vanished behind another application's conflict](list-withdrawn-for-a-stranger.md)
 - [A power cut took audit lines that a later sync should have covered](audit-lines-lost-in-a-power-cut.md)
 - [A raise after a lowering made a standby fill its folder for ever](refill-that-began-anew-for-ever.md)
+- [A rationed application still filled the audit disk with its refusals](refusals-took-the-last-ninth.md)
 - [A request that a stream held for a day was paid twice](request-held-without-limit.md)
 - [A request that lay in a paused gateway's socket was paid twice](request-in-a-paused-socket.md)
 - [A restart forgot which payments were exposed](a-restart-forgot-exposed-payments.md)
@@ -88,6 +89,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A stranger could delay a gateway's payments, or fill its memory](strangers-at-a-gateway.md)
 - [A struck-off gateway said pending if its home had gone down first](struck-gateway-whose-home-was-down.md)
 - [A stuck gateway never paged at Prometheus's default interval](no-page-at-the-default-interval.md)
+- [A supervisor with over eight view keys was shut out](a-supervisor-with-many-keys-was-shut-out.md)
 - [A takeover waited for ever on dead connections](takeover-waited-on-dead-connections.md)
 - [A thief's false times made the spare pay twice](thiefs-times-paid-twice.md)
 - [A torn entry of the journal dropped payments that were synced](a-torn-entry-dropped-synced-payments.md)
@@ -96,6 +98,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A wrong clock forgot young keys, or kept the outbox full](keys-aged-by-the-date.md)
 - [After a long stop a gateway paid nothing, and said that it was ready](keys-held-after-a-long-stop.md)
 - [After a power cut, `submit --key --lines` could refuse its own lines for good](garbage-among-sent-lines.md)
+- [After a slow spell, a gateway kept to one payment a batch](one-payment-a-batch-after-a-slow-spell.md)
+- [An application was refused for its share of an audit disk that was mostly empty](rotation-did-not-end-the-ration.md)
 - [An earlier gateway dropped a deadline, and the new clients called that success](earlier-gateway-dropped-a-deadline.md)
 - [An earlier release's index with over 255 runs could stop every start](index-with-over-255-runs.md)
 - [An empty folder that started before the outbox paid its keys again](empty-folder-before-the-outbox.md)
@@ -103,6 +107,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An import paid a key that had got 410](import-paid-a-cancelled-key.md)
 - [An old folder fills up with keys that expired while it was off](old-folder-fills-with-expired-keys.md)
 - [An older `submit --lines` that was still running could have a line paid again](older-submit-still-running.md)
+- [An untested thin lane stopped a large firm](a-thin-lane-stopped-a-large-firm.md)
 - [An upgrade near a change of key discarded a good history](upgrade-near-a-new-key-lost-the-history.md)
 - [Any outbox may be a backup whose original has cancelled a key](any-outbox-may-be-a-backup.md)
 - [Behind a proxy, a key got another key's answer](answer-about-another-key.md)
@@ -120,6 +125,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Many payees at a home that is cut off](many-payees-at-a-cut-off-home.md)
 - [Near liars passed a gateway among themselves](near-liars-passed-a-chain-around.md)
 - [No alert fired while a nearly full audit disk refused every list](small-line-ended-the-audit-alarm.md)
+- [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
 - [One application's retries filled the audit log's disk, and stopped the others](retries-filled-the-audit-disk.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)
@@ -136,24 +142,20 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Receipts changed after `batches/` was deleted](receipt-changed-after-lost-batches.md)
 - [Refusals that were wrong: a false 422, a false 404, and a 503 for ever](wrong-refusals.md)
 - [Resent payments stalled the gateway](resent-payments-stall.md)
+- [Restarts with a wrong PIN locked the HSM's token](restarts-locked-the-hsm.md)
 - [The largest `--deadline` aborted the gateway](largest-deadline.md)
 - [The proofs of single payments filled a small gateway's disk](proofs-filled-a-gateways-disk.md)
 - [The receipt of an imported key changed between answers](imported-receipt-changed.md)
 - [The runbook for a lost outbox paid one twice, and another not at all](lost-outbox-runbook.md)
 - [The runbook for a lost outbox took an old slot for the head](runbook-with-a-fixed-text.md)
+- [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
 - [Two cleared copies of a converted outbox both paid](two-cleared-copies.md)
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)
 - [Two wrong clocks before the cut-over paid a key twice](two-wrong-clocks-before-the-cut-over.md)
-- [With under 2 GB of room, the driver waited for every sync](a-small-disk-held-up-the-driver.md)
 - [While the audit log's disk hung, every retry stayed in memory](hung-audit-disk-kept-every-retry.md)
+- [With under 2 GB of room, the driver waited for every sync](a-small-disk-held-up-the-driver.md)
 - [`submit` passed over the gateway that it was given](submit-passed-over-a-named-gateway.md)
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)
 - [`tidelog dev` refused payments after an upgrade](dev-after-an-upgrade.md)
 - [gRPC's questions about a key had no time limit](grpc-question-without-a-limit.md)
-- [An untested thin lane stopped a large firm](a-thin-lane-stopped-a-large-firm.md)
-- [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
-- [After a slow spell, a gateway kept to one payment a batch](one-payment-a-batch-after-a-slow-spell.md)
-- [An application was refused for its share of an audit disk that was mostly empty](rotation-did-not-end-the-ration.md)
-- [A rationed application still filled the audit disk with its refusals](refusals-took-the-last-ninth.md)
-- [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)

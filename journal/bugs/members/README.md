@@ -12,11 +12,14 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A contact could not be changed after the first charter](contact-could-not-change.md)
 - [A crash of all validators at the first handover stopped the cluster for good](crash-at-the-first-handover.md)
 - [A cut-over that was drafted from the founding file dropped all mirrors](cut-over-dropped-the-mirrors.md)
+- [A first charter dropped the mirrors that its drafter did not know of](a-first-charter-dropped-unknown-mirrors.md)
+- [A founding with many topics could never pass a charter](many-topics-left-no-room-for-a-charter.md)
 - [A full disk at a handover revived retired keys](unstored-proof-revives-retired-keys.md)
 - [A full list of clients kept a leaver's client in](crowded-list-kept-a-leaver.md)
 - [A gateway's handovers outgrew a gRPC answer](handovers-outgrow-a-grpc-answer.md)
 - [A leaver logged transactions twice](leaver-logged-twice.md)
 - [A leaver that slept through its handover looked damaged](leaver-missed-the-blocks-that-it-skipped.md)
+- [A leaver that slept through the cut-over never handed on](a-leaver-slept-through-the-cut-over.md)
 - [A leaver was not released once the members had new keys](leaver-never-released.md)
 - [A leaver's damaged note saved a transaction twice](leavers-damaged-note-saved-twice.md)
 - [A leaver's piece lost its mark at a restart, and was logged twice](piece-lost-its-mark.md)
@@ -24,6 +27,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A member did not start without its old charter file](member-needed-its-charter-file.md)
 - [A member with an IPv6 address did not listen there](ceremony-ipv6.md)
 - [A mirror's token went to the firm that got a new seat](mirrors-token-goes-to-a-new-seat.md)
+- [A move that stops the log was drafted and approved](a-move-that-stops-the-log-was-only-warned-of.md)
 - [A newcomer that was cut off paged nobody](a-cut-off-newcomer-paged-nobody.md)
 - [A newcomer whose charter had lost waited for ever](newcomer-never-told-of-a-rival.md)
 - [A newcomer's token went to the node that had its number before](newcomers-token-went-to-the-leaver.md)
@@ -47,6 +51,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An honest newcomer was named as a proven liar](newcomer-accused.md)
 - [Flags misjudged nodes that charters had changed](flags-misjudge-changed-nodes.md)
 - [One cheat could fail the ceremony for a member that checked twice](ceremony-second-check.md)
+- [One flipped bit kept a chartered mirror or shard down](a-chartered-mirror-stayed-down-after-a-flipped-bit.md)
 - [One host that was not ASCII kept an upgraded cluster from starting](host-that-is-not-ascii.md)
 - [One member's odd address kept all clients from starting](one-odd-client-address.md)
 - [Payers that were named by numbers blocked the cut-over](payers-named-by-numbers.md)

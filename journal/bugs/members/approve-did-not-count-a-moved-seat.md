@@ -6,8 +6,8 @@
 
 **Cause.** Only a change of keys counted among the f.
 
-**Fix.** So does a new peer address. It is still a warning and no refusal, since the approver cannot see whether the node listens there already.
+**Fix.** So does a new peer address. That was only a warning, which [a later fix](a-move-that-stops-the-log-was-only-warned-of.md) made a refusal.
 
 **Cost.** None.
 
-**Test.** `a_seat_that_moves_counts_among_the_faults`.
+**Test.** `a_move_is_refused_if_and_only_if_it_takes_a_sound_seat_beyond_f`.

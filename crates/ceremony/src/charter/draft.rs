@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use tidelog_core::{
-    Charter, Cluster, FileError, Mirror, Mirrors, Node, NodeId, Protocol, Seat, Shard, Terms,
-    ValidatorId, deal_coin,
+    Charter, CharterError, Cluster, Excess, FileError, Mirror, Mirrors, Node, NodeId, Protocol,
+    Seat, Shard, Terms, ValidatorId, deal_coin,
 };
 
 use super::candidates::Candidate;
 use super::party_changes::PartyChange;
 use super::payer_changes::PayerChange;
-use super::proposal::{Proposal, only_cut_over};
+use super::proposal::{Proposal, excess, only_cut_over};
 use super::retention::RetentionChange;
 use crate::mirrors::HIGHEST_CHOSEN_ID;
 
@@ -145,7 +145,12 @@ pub fn draft(
     let seats = (0..).zip(terms.seats.iter().zip(&present.terms().seats));
     let steadiest = seats.min_by_key(|(_, (new, old))| (new.keys != old.keys, new != old));
     terms.first_leader = ValidatorId(steadiest.map_or(0, |(seat, _)| seat));
-    let next = Charter::new(terms).map_err(|error| refuse(&error))?;
+    let excess = excess(cluster, &terms).within(Excess::default());
+    // A charter that is too large is malformed, and its drafter needs to know what to cut.
+    let next = Charter::new(terms).map_err(|error| match (error, excess) {
+        (CharterError::Malformed(_), Err(it)) => FileError::new(cluster_file, it, Excess::REMEDY),
+        (error, _) => refuse(&error),
+    })?;
     Proposal::new(cluster.clone(), next)
         .map_err(|problem| FileError::new(cluster_file, problem, CORRECT))
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use tidelog_core::{
-    Charter, Cluster, FileError, KeyNumber, Mirrors, Node, Payers, Protocol, Seat, Terms,
+    Charter, Cluster, Excess, FileError, KeyNumber, Mirrors, Node, Payers, Protocol, Seat, Terms,
     Thresholds, ValidatorId, Verifier,
 };
 use tidelog_node::found::{Armored, CharterFile};
@@ -25,6 +25,12 @@ pub(super) fn only_cut_over(present: &Terms) -> String {
         present.protocol.0,
         Protocol::CURRENT.0
     )
+}
+
+/// That of the lists of `terms`, which are of a charter of `cluster`.
+pub(super) fn excess(cluster: &Cluster, terms: &Terms) -> Excess {
+    let mirrors = if terms.epoch == 0 { &cluster.mirrors } else { &terms.mirrors };
+    Excess::beside(terms, mirrors, &terms.payers, &terms.settings().parties)
 }
 
 /// A charter that may follow, or has followed, an epoch of a cluster.
@@ -63,6 +69,7 @@ impl Proposal {
         proposal.check(&earlier).map_err(refused)?;
         if !is_in_force {
             proposal.check_cut_over().and(proposal.check_numbers()).map_err(refused)?;
+            proposal.check_room().map_err(refused)?;
         }
         Ok(proposal)
     }
@@ -176,6 +183,13 @@ impl Proposal {
             true => Ok(()),
             false => Err(only_cut_over(self.present.terms())),
         }
+    }
+
+    /// Lists that are too long already may stay so, since their keys must still be replaced.
+    fn check_room(&self) -> Result<(), String> {
+        let [before, after] =
+            [&*self.present, &self.next].map(|it| excess(&self.cluster, it.terms()));
+        after.within(before).map_err(|it| format!("{it}; {}", Excess::REMEDY))
     }
 
     /// Node ids and key numbers never fall, so a leap in either could leave none for later charters.

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tidelog_ceremony::charter::{self, Change, NodeFiles, Proposal};
 use tidelog_core::{
     Ack, Addresses, Charter, Cluster, FileError, FullBlock, Handover, HandoverProof, Keyring,
-    Operator, Protocol, Rules, Signer, Statement, Terms, ValidatorId,
+    Operator, Parties, Protocol, Rules, Signer, Statement, Terms, ValidatorId,
 };
 use tidelog_node::config::{KeyFile, Listen, NodeFile};
 use tidelog_node::found::{Armored, CharterFile, Dealt, DealtPayers};
@@ -26,10 +26,15 @@ impl Consortium {
 
     /// As a release of this `protocol` has founded it.
     pub fn under(protocol: Protocol) -> Self {
+        Self::listing(protocol, Parties::default())
+    }
+
+    /// The same with these `parties`.
+    pub fn listing(protocol: Protocol, parties: Parties) -> Self {
         let this = Self(TempDir::new().unwrap());
         let at = |id| addresses(&format!("host-{id}"));
         let payers = DealtPayers::new(2, [1; 32]).unwrap().list();
-        let rules = Rules { protocol, payers, ..Rules::for_size(4) };
+        let rules = Rules { protocol, payers, parties, ..Rules::for_size(4) };
         let dealt = Dealt::new((0..4).map(at).collect(), rules, rand::random()).unwrap();
         let dealt = dealt.with_mirrors((4..6).map(at).collect()).unwrap();
         let [peers, clients] = [7500, 7400].map(|port| ([127, 0, 0, 1], port).into());

@@ -6,3 +6,4 @@ mod drafts;
 mod files;
 mod parties;
 mod revocations;
+mod room;

@@ -1,12 +1,13 @@
 //! Whether the cluster can bear a change just now (rule H2). What other validators say of
-//! themselves only makes a warning.
+//! themselves can hold back the move of a seat. Of any other change it only makes a warning, so that no
+//! liar can keep a leaked key in force.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use tidelog_ceremony::charter::Proposal;
 use tidelog_client::{Overview, Status};
-use tidelog_core::ValidatorId;
+use tidelog_core::{Cluster, ValidatorId};
 use tidelog_node::config::NodeFile;
 
 /// The URL of a node's client port on its own machine, unless that port has TLS.
@@ -52,23 +53,48 @@ pub fn require_shares(
     )
 }
 
-/// What speaks against `proposal`, by what a validator has heard from each seat.
-pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String> {
-    let overview = match overview {
-        Ok(overview) => overview,
-        Err(error) => return Some(format!("the validators' health is unknown: {error:#}")),
-    };
+/// Refuses the first charter if its drafter's file lacks mirrors that the validator of `overview` has.
+/// No charter lists those yet, so the draft would remove them unasked.
+pub fn require_known_mirrors(
+    cluster: &Cluster,
+    agree: Option<u8>,
+    overview: &Overview,
+) -> Result<()> {
+    let known = cluster.mirrors.nodes().map(|it| &it.0.id).chain(&cluster.former_mirrors);
+    let known = Vec::from_iter(known.map(|id| u32::from(id.0)));
+    let listed = overview.mirrors.iter().flat_map(|it| [it].into_iter().chain(&it.shards));
+    let unknown = listed.filter(|it| !known.contains(&it.id)).map(|it| format!("{:?}", it.name));
+    let mut lacks = Vec::from_iter(unknown.map(|name| format!("the mirror or shard {name}")));
+    let differs = cluster.mirrors.agree().unwrap_or(0) != overview.agree as usize;
+    lacks.extend((differs && agree.is_none()).then(|| format!("`agree = {}`", overview.agree)));
+    ensure!(
+        lacks.is_empty() || cluster.epoch() > 0,
+        "nothing is drafted, since the cluster file lacks what validator {} has: {}\n\
+         remedy: draft from a validator's cluster file. If that validator's file is the wrong one, ask \
+         another with --node",
+        overview.validator,
+        lacks.join(", ")
+    );
+    Ok(())
+}
+
+/// What speaks against `proposal`, by what a validator has heard from each seat. It fails if the log
+/// would stop with a seat that works today and is to move.
+pub fn judge(proposal: &Proposal, overview: &Result<Overview>) -> Result<Option<String>> {
+    let mut moves_a_sound_seat = false;
     let mut faults = Vec::from_iter(proposal.seats().filter_map(|(seat, old, new)| {
-        let why = match overview.node(old.node.id.0.into()).and_then(|it| it.fresh_status()) {
+        let heard = overview.as_ref().ok().map(|it| it.node(old.node.id.0.into())?.fresh_status());
+        let why = match heard {
             _ if old.keys != new.keys => "changes",
+            Some(None) => "is not heard from",
             // The first charter has its drafter's addresses, and each node keeps to its own.
             _ if old.node.addresses.peer != new.node.addresses.peer
                 && proposal.present.terms().epoch > 0 =>
             {
+                moves_a_sound_seat = true;
                 "moves"
             }
-            None => "is not heard from",
-            Some(status) => trouble(status, proposal)?,
+            _ => trouble(heard??, proposal)?,
         };
         Some(format!("\n  seat {seat} ({}) {why}", old.node.operator.name))
     }));
@@ -81,14 +107,22 @@ pub fn warning(proposal: &Proposal, overview: Result<Overview>) -> Option<String
         );
         f = proposal.next_thresholds().f;
     }
-    (faults.len() > f).then(|| {
+    let too_many = (faults.len() > f).then(|| {
+        let (count, list) = (faults.len(), faults.concat());
         format!(
-            "under this charter {} seats would count as faulty, and the log bears only f = {f}:{}\n\
-             remedy: keep the approval to yourself until `tidelog status` shows them well",
-            faults.len(),
-            faults.concat()
+            "under this charter {count} seats would count as faulty, and the log bears only f = {f}:{list}"
         )
-    })
+    });
+    match (too_many, overview) {
+        (Some(problem), _) if moves_a_sound_seat => bail!(
+            "the charter is refused, since {problem}\n\
+             remedy: move fewer seats at once, when `tidelog status` shows the others well"
+        ),
+        (_, Err(error)) => Ok(Some(format!("the validators' health is unknown: {error:#}"))),
+        (too_many, Ok(_)) => Ok(too_many.map(|problem| {
+            format!("{problem}\nremedy: keep the approval to yourself until `tidelog status` shows them well")
+        })),
+    }
 }
 
 fn trouble(status: &Status, proposal: &Proposal) -> Option<&'static str> {
@@ -103,7 +137,7 @@ fn trouble(status: &Status, proposal: &Proposal) -> Option<&'static str> {
 #[cfg(test)]
 mod tests {
     use tidelog_api::{Member, State};
-    use tidelog_core::{Addresses, Charter, Cluster, Rules};
+    use tidelog_core::{Addresses, Charter, Rules};
     use tidelog_node::found::Dealt;
 
     use super::*;
@@ -126,23 +160,39 @@ mod tests {
             Proposal { cluster: cluster(4), present, next: Charter::new(terms).unwrap() };
         let member = |(id, status)| Member { id, connected: true, status, ..Member::default() };
         let members = (0..).zip([first, well(), well(), well()]).map(member).collect();
-        warning(&proposal, Ok(Overview { members, ..Overview::default() }))
+        judge(&proposal, &Ok(Overview { members, ..Overview::default() })).unwrap()
     }
 
     #[test]
-    fn a_seat_that_moves_counts_among_the_faults() {
-        let mut terms = cluster(4).charter().draft_next();
-        let present = std::sync::Arc::new(Charter::new(terms.clone()).unwrap());
-        terms.seats[3].node.addresses.peer = "elsewhere:1".into();
-        let proposal =
-            Proposal { cluster: cluster(4), present, next: Charter::new(terms).unwrap() };
-        let beside = |first| {
-            let member = |(id, status)| Member { id, connected: true, status, ..Member::default() };
-            let members = (0..).zip([first, well(), well(), well()]).map(member).collect();
-            warning(&proposal, Ok(Overview { members, ..Overview::default() }))
-        };
-        assert_eq!(beside(well()), None);
-        assert!(beside(None).unwrap().contains("seat 3 (node-3) moves"));
+    fn a_move_is_refused_if_and_only_if_it_takes_a_sound_seat_beyond_f() {
+        let present = Charter::new(cluster(4).charter().draft_next()).unwrap();
+        let present = std::sync::Arc::new(present);
+        for (moved, dead) in (0..16_u32).flat_map(|moved| (0..16).map(move |dead| (moved, dead))) {
+            let mut terms = present.draft_next();
+            for seat in (0..4).filter(|seat| moved >> seat & 1 == 1) {
+                terms.seats[seat].node.addresses.peer = format!("elsewhere:{}", seat + 1);
+            }
+            let next = Charter::new(terms).unwrap();
+            let proposal = Proposal { cluster: cluster(4), present: present.clone(), next };
+            let member = |id: u32| {
+                let status = well().filter(|_| dead >> id & 1 == 0);
+                Member { id, connected: true, status, ..Member::default() }
+            };
+            let overview =
+                Overview { members: (0..4).map(member).collect(), ..Overview::default() };
+            let is_too_much = (moved | dead).count_ones() > 1;
+            match judge(&proposal, &Ok(overview)) {
+                Err(why) => {
+                    assert!(is_too_much && moved & !dead != 0 && why.to_string().contains("moves"));
+                }
+                Ok(warning) => {
+                    assert!(!is_too_much || moved & !dead == 0);
+                    assert_eq!(warning.is_some(), is_too_much);
+                }
+            }
+            let unasked = judge(&proposal, &Err(anyhow::anyhow!("no answer")));
+            assert_eq!(unasked.is_err(), moved.count_ones() > 1);
+        }
     }
 
     fn well() -> Option<Status> {

@@ -14,7 +14,7 @@ use anyhow::Result;
 use tidelog_ceremony::charter::{
     self, Enrolment, NewRole, NodeFiles, Proposal, cautions, differences,
 };
-use tidelog_client::{Client, Options, Right};
+use tidelog_client::{Client, Options, Overview, Right};
 use tidelog_core::{Addresses, Cluster, Operator, Protocol};
 use tokio::task::spawn_blocking;
 
@@ -131,19 +131,27 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Draft(args) => {
             let (access, mut change) = args.try_into()?;
             let mut cluster = access.load()?;
+            let mut overview = Err(anyhow::anyhow!("no validator could be asked"));
             match newest(&access, &cluster).await {
-                Ok(newest) => cluster.catch_up_with(&newest),
+                Ok(newest) => {
+                    cluster.catch_up_with(&newest);
+                    overview = ask_overview(&access, &cluster).await;
+                }
                 Err(error) => eprintln!(
                     "warning: this draft is of no use if epoch {} is over, and no validator could \
                      be asked: {error:#}",
                     cluster.epoch()
                 ),
             }
+            if let Ok(overview) = &overview {
+                health::require_known_mirrors(&cluster, change.agree, overview)?;
+            }
             if cluster.charter().terms().protocol < Protocol::CURRENT && change.is_cut_over() {
                 let client = access.client(&cluster, options(), &[], true).await?;
                 stated_retention::propose(&client, &mut change.key_retention).await?;
             }
             let proposal = charter::draft(&cluster, &access.cluster, &change)?;
+            health::judge(&proposal, &overview)?;
             io::stdout().write_all(proposal.text().as_bytes())?;
             eprint!("{}", summary(&proposal));
         }
@@ -240,13 +248,9 @@ async fn approve(charter: &Path, config: &Path, out: &Path, access: Access) -> R
             let id = proposal.present.terms().seats[seat.index()].node.id;
             proposal.cluster.redirect(id, |it| it.client = url);
         }
-        let overview = async {
-            let client = connect(&access.or_via(seat), &proposal.cluster, &[]).await?;
-            anyhow::Ok(client.overview(client.home()).await?)
-        };
-        let overview = overview.await;
+        let overview = ask_overview(&access.or_via(seat), &proposal.cluster).await;
         health::require_shares(&proposal, seat, &overview)?;
-        warning = health::warning(&proposal, overview);
+        warning = health::judge(&proposal, &overview)?;
     }
     let file = charter::approve(&proposal, node, out)?;
     eprint!("{}", summary(&proposal));
@@ -280,6 +284,11 @@ fn summary(proposal: &Proposal) -> String {
 
 async fn connect(access: &Access, cluster: &Cluster, needs: &'static [Right]) -> Result<Client> {
     access.client(cluster, options(), needs, false).await
+}
+
+async fn ask_overview(access: &Access, cluster: &Cluster) -> Result<Overview> {
+    let client = connect(access, cluster, &[]).await?;
+    Ok(client.overview(client.home()).await?)
 }
 
 fn options() -> Options {

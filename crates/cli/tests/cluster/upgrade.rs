@@ -2,6 +2,7 @@
 
 mod cut_over;
 mod earlier_keys;
+mod sleeping_leaver;
 mod unsigned_payments;
 
 use std::fs;

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tidelog_core::{
     Charter, Cluster, FileError, KeyError, Keyring, NodeId, Peer, ValidatorId, read_secret,
 };
-use tidelog_store::ArchiveKey;
+use tidelog_store::{ArchiveKey, Owner, ShardStore};
 
 use super::key_file::{Holder, KeyFile};
 use super::secret::MirrorKey;
@@ -47,12 +47,13 @@ pub struct Identity {
 
 impl Identity {
     /// Finds the node of `cluster`, or of its `coming` charter, whose secrets are in the file `key`, which the
-    /// file `config` names.
+    /// file `config` names. A node that has lost the proof of its charter knows itself by its key file, or
+    /// a mirror by its `data` folder.
     pub(super) fn load(
         key: &Path,
         cluster: &Cluster,
         coming: Option<&Arc<Charter>>,
-        config: &Path,
+        (config, data): (&Path, &Path),
     ) -> Result<Self, FileError> {
         let remedy = format!("make `key` and `cluster` in {} belong together", config.display());
         let if_new = "if it is a newcomer, give it its charter with `--charter FILE`";
@@ -82,7 +83,7 @@ impl Identity {
                     let (node, _) = mirror.nodes().find(|(_, key)| **key == secret.public())?;
                     Some((node.id, node.id != mirror.node.id))
                 });
-                let (node, is_shard) = listed.ok_or_else(|| {
+                let (node, is_shard) = listed.or_else(|| unproven(cluster, data)).ok_or_else(|| {
                     let remedy = format!(
                         "if a charter has added it, run `tidelog charter update` on the cluster file; {if_new}; before \
                          the first charter, list it with `tidelog found set-mirrors --add`; otherwise {remedy}"
@@ -118,6 +119,16 @@ impl Identity {
     pub(crate) fn holder(&self) -> Option<Holder> {
         Some(Holder { node: self.node, seat: self.seat? })
     }
+}
+
+/// The id of the mirror or shard whose folder `data` is, and whether it is a shard, if only a charter that
+/// `cluster` lacks can have listed it.
+fn unproven(cluster: &Cluster, data: &Path) -> Option<(NodeId, bool)> {
+    let Owner { node, .. } = Owner::peek(data).filter(|it| it.cluster == cluster.committee.id())?;
+    let is_known = node <= cluster.charter().terms().last_node
+        || cluster.former_mirrors.contains(&node)
+        || cluster.mirrors.of_node(node).is_some();
+    (!is_known).then(|| (node, ShardStore::is_in(data)))
 }
 
 impl fmt::Display for Identity {

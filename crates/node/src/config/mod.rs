@@ -122,7 +122,7 @@ impl Config {
         catch_up(&file, &mut cluster)?;
         let listed = cluster.clone();
         redirect(&mut cluster, &file, path)?;
-        let me = Identity::load(&file.key, &cluster, coming.as_ref(), path)?;
+        let me = Identity::load(&file.key, &cluster, coming.as_ref(), (path, &file.data))?;
         // `[dial]` may lead from loopback to other machines, or to tunnels on loopback.
         let is_local = |it| rehearsal::is_on_loopback(it, coming.as_ref(), me.node);
         let is_rehearsal =

@@ -1,6 +1,6 @@
 //! Who is told what in a call (rules H14, H15 and M9).
 //!
-//! A former key gets the proofs up to the one that retired it, whether its shares are still needed, which of its own batches
+//! A former key gets the proofs up to the one that retired it (a leaver's, up to the cut-over), whether its shares are still needed, which of its own batches
 //! were ordered, the number of blocks, and the slots of the pieces that it has handed on. It learns nothing else.
 
 use std::collections::BTreeMap;
@@ -108,7 +108,7 @@ fn decide(
     request: Request,
 ) -> Option<Answer> {
     match request {
-        Request::News(epoch) if epoch < known.epoch() && epoch <= caller.last_epoch => {
+        Request::News(epoch) if known.may_learn(caller, epoch) => {
             Some(Answer::Proof(known.cluster.handovers()[epoch as usize].clone()))
         }
         Request::News(epoch) => {

@@ -83,6 +83,7 @@ async fn ask(epochs: &Arc<Epochs>, known: Arc<Known>, callee: Listing) -> (NodeI
     let own = key_to_call_with(epochs, &known).await;
     // A leaver is told nothing of the epochs after the one that it left at, though its cluster file may have them.
     let listed = known.listing_of(known.own_key.verifying_key().as_bytes());
+    let listed = listed.filter(|_| known.role != Role::Early);
     let epoch = listed.map_or(u64::MAX, |it| it.last_epoch + 1).min(known.epoch());
     match call(epochs, &own, &callee, &Request::News(epoch)).await {
         Ok((_, Answer::Proof(handover))) => {

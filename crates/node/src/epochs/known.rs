@@ -117,6 +117,14 @@ impl Known {
             })
     }
 
+    /// Whether `listing` may be given the proof that has ended `epoch`. A leaver hands on only under this
+    /// release's protocol, so it needs all up to that of the cut-over (rule H16).
+    pub fn may_learn(&self, listing: &Listing, epoch: u64) -> bool {
+        let is_earlier = || self.charters[epoch as usize].terms().protocol < Protocol::CURRENT;
+        epoch < self.epoch()
+            && (epoch <= listing.last_epoch || (is_earlier() && self.may_hand_on(listing)))
+    }
+
     pub fn is_expelled(&self, node: NodeId) -> bool {
         self.charters.iter().any(|it| it.terms().expelled().contains(&node))
     }

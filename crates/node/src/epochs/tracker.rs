@@ -281,7 +281,8 @@ impl Epochs {
                 format!(
                     "epoch {epoch} has protocol {}, and this release runs only protocol {}: it asks its peers for \
                      the proof of the cut-over. If the members have not passed that charter yet, switch back to \
-                     the earlier release, for which its folder is unchanged, and see docs/upgrading.md",
+                     the earlier release, for which its folder is unchanged, and see docs/upgrading.md. If \
+                     they have, and this lasts, run `tidelog charter update` on its cluster file, and reload it",
                     known.cluster.charter().terms().protocol.0,
                     Protocol::CURRENT.0
                 ),

@@ -6,8 +6,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::Serialize;
 use tidelog_core::{
-    Account, Cluster, FileError, Hasher, KeyNumber, NumberedKey, Parties, Party, Payer, PayerKey,
-    Payers, PayersError, Verifier, ViewKey, read_text,
+    Account, Cluster, Excess, FileError, Hasher, KeyNumber, NumberedKey, Parties, Party, Payer,
+    PayerKey, Payers, PayersError, Verifier, ViewKey, read_text,
 };
 
 use super::folder::{cannot_write, edit_file};
@@ -159,6 +159,9 @@ fn with_payers(
             remedy,
         ));
     }
+    let excess = Excess::beside(cluster.charter().terms(), &cluster.mirrors, payers, parties);
+    let refuse = |excess| FileError::new(cluster_file, excess, Excess::REMEDY);
+    excess.within(Excess::default()).map_err(refuse)?;
     let text = read_text(cluster_file).map_err(|error| cannot_write(cluster_file, error))?;
     let addition = toml::to_string(&Addition { payer: payers, party })
         .map_err(|error| cannot_write(cluster_file, error))?;

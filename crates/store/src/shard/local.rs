@@ -24,7 +24,7 @@ use crate::{
 const DEFAULT_BUDGET: u64 = 4_000_000_000;
 /// The most slots on the disk, whatever their size. Their index takes about 200 MB.
 const MOST_SLOTS: usize = 800_000;
-const FOLDER: &str = "slots";
+pub(super) const FOLDER: &str = "slots";
 /// The notes have a folder to themselves, since the files of one folder share a draft.
 const NOTES: &str = "leaves";
 

@@ -77,7 +77,12 @@ impl ShardStore {
         Self::open_with(disk, archive, opening.into(), Owner::renew)
     }
 
-    /// The same with another way to `renew` the folder's format, which locks earlier releases out.
+    /// Whether the data `folder` is a shard's.
+    pub fn is_in(folder: &std::path::Path) -> bool {
+        folder.join(local::FOLDER).exists()
+    }
+
+    /// Like [`Self::open`], with another way to `renew` the folder's format, which locks earlier releases out.
     pub(crate) fn open_with(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,

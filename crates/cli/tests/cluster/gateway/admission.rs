@@ -9,7 +9,7 @@ use rustls::pki_types::pem::PemObject;
 use tidelog_client::{Client, Credentials, Error, MemberKeys, Options, Read, Right};
 use tidelog_core::{
     Binding, Digest, KEY_PROOF_ALPN, KeyOffer, PayerKey, PayerProof, Protocol, ValidatorId,
-    ViewKeyFile, ViewProof, read_secret,
+    ViewKey, ViewKeyFile, ViewProof, read_secret,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -76,6 +76,10 @@ fn holder_of(cluster: &Cluster, file: &str) -> Client {
             MemberKeys::new(Some(Arc::new(key)), Vec::new(), Vec::new())
         }
     };
+    proving(cluster, keys)
+}
+
+fn proving(cluster: &Cluster, keys: Arc<MemberKeys>) -> Client {
     let trust = Credentials::read(None, None, Some(&cluster.path("port.pem"))).unwrap();
     let credentials = Credentials { member_keys: Some(keys), ..trust };
     let options = Options { failover: false, timeout: TIMEOUT, credentials, ..Options::default() };
@@ -180,6 +184,18 @@ async fn a_charter_ends_the_admission_of_the_keys_that_it_drops_also_on_open_str
     cluster.start(0);
     for client in &dropped {
         assert_eq!(rights(client).await, [false; 2]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_supervisor_is_admitted_by_its_oldest_key_among_those_of_any_number_of_parties() {
+    let cluster = start_locked(Cluster::created(4), 4, "");
+    for (parties, each) in [(1, 300), (40, 3), (200, 8)] {
+        let mut keys = ViewKeyFile::read(&cluster.path(PAYEE[3])).unwrap().keys;
+        let unlisted = |it| ViewKey { party: format!("p{}", it % parties), secret: rand::random() };
+        keys.extend((0..parties * each).map(unlisted));
+        let client = proving(&cluster, MemberKeys::new(None, keys, Vec::new()));
+        assert_eq!(rights(&client).await, [false, true], "{parties} parties");
     }
 }
 

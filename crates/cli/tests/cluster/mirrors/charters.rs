@@ -173,3 +173,48 @@ fn lines_get_receipts_from_the_founding_file_after_a_charter_has_set_agree() {
     assert!(feed.0.wait().unwrap().success());
     assert_eq!(["during", "after"].map(receipts), [2, 2]);
 }
+
+#[test]
+fn a_mirror_and_a_shard_that_a_charter_has_added_fetch_the_proofs_that_they_have_lost() {
+    let cluster = Cluster::running(4);
+    let port = enrol(&cluster);
+    let (client, peer) =
+        (format!("http://127.0.0.1:{}", port + 2), format!("127.0.0.1:{}", port + 3));
+    cluster.ok(&["charter", "enrol", "s1", "--shard-of=m1", "--peer", &peer, "--client", &client]);
+    draft(&cluster, &["--add-mirror=m1.member", "--add-shard=s1.member", "--agree=1"]);
+    pass(&cluster);
+    let mut log = Vec::new();
+    let mut run = |flags: &[&str]| {
+        let _running = ["m1/node.toml", "s1/node.toml"].map(|config| {
+            Process(cluster.command(&["mirror", "--config", config]).args(flags).spawn().unwrap())
+        });
+        log.push(cluster.submit(0, &format!("run {}", log.len())));
+        until("both are ready", || [port, port + 2].iter().all(|it| get(*it, "/readyz").0 == 200));
+        assert_eq!(Vec::from_iter(cluster.ok(&["read", "--current", "--via=m1"]).lines()), log);
+        let copies = ["m1", "s1"].map(|it| cluster.path(&format!("{it}/data/handovers")));
+        until("both have their copies", || copies.iter().all(|it| it.exists()));
+        copies
+    };
+    for copy in run(&["--charter", "next.charter"]) {
+        let mut bytes = fs::read(&copy).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(copy, bytes).unwrap();
+    }
+    run(&[]).iter().for_each(|copy| fs::remove_file(copy).unwrap());
+    run(&[]);
+}
+
+#[test]
+fn the_first_charter_is_not_drafted_from_a_file_that_lacks_the_mirrors_or_their_agree() {
+    let cluster = Cluster::mirrored(2);
+    let text = fs::read_to_string(cluster.path(".tidelog/cluster.toml")).unwrap();
+    let text = text.replace("\nagree =", "\n# agree =");
+    let founding = text.split("[[mirror]]").next().unwrap();
+    for (text, named) in [(&*text, "`agree = "), (founding, "mirror-5")] {
+        fs::write(cluster.path("founding.toml"), text).unwrap();
+        let refusal = cluster.refusal(&["charter", "draft", "--cluster=founding.toml"]);
+        assert!(refusal.contains(named), "{refusal}");
+    }
+    draft(&cluster, &["--remove-mirror=mirror-5", "--agree=0"]);
+}
