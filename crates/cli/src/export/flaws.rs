@@ -38,6 +38,17 @@ const WORST_FLAW: &str = "
             AND atttypid = type AND atttypmod < 0)
     ) AS flaws (rank, kind, id, item) ORDER BY rank, id LIMIT 1";
 
+/// The lasting tables outside the family of the rows that this transaction has written, and that
+/// have all the columns `$1` with the types `$2`.
+const LIKE_TABLES: &str = "SELECT relation::regclass::text FROM pg_locks
+    JOIN pg_class ON pg_class.oid = relation
+    WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation <> $3
+    AND relkind = 'r' AND relpersistence = 'p' AND has_table_privilege(relation, 'SELECT')
+    AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
+    AND cardinality($2) = (SELECT count(*) FROM pg_attribute
+        JOIN unnest(string_to_array($1, ', '), $2) AS wanted (name, type)
+        ON attname = name::name AND atttypid = type WHERE attrelid = relation)";
+
 pub struct Flaw {
     /// Whether the tables may have lost or gained rows that no guard has seen. Mending the flaw
     /// does not undo that, so it must break the seal.
@@ -109,7 +120,8 @@ pub async fn require_firing_role(transaction: &Transaction<'_>) -> Result<()> {
 }
 
 /// Fails unless the checked tables have all `sent` rows, which are of the slots from `from` on. It
-/// is for a `COPY` that has counted fewer, as it does if a trigger files them in child tables.
+/// is for a `COPY` that has counted fewer, as it does if a trigger files them in child tables, or
+/// in tables of its own with the same columns.
 pub async fn require_rows(
     transaction: &Transaction<'_>,
     catalogue: &Catalogue,
@@ -117,7 +129,17 @@ pub async fn require_rows(
     (from, sent): (Slot, u64),
 ) -> Result<()> {
     let (rows, tables) = (&names.rows, catalogue.tables_of_rows());
-    let count = format!("SELECT count(*) FROM {rows} WHERE slot >= {from} AND tableoid = ANY($1)");
+    let types = COLUMNS.map(|it| it.oid()).to_vec();
+    let values = [
+        (&COLUMN_NAMES as _, Type::TEXT),
+        (&types as _, Type::OID_ARRAY),
+        (&tables[0] as _, Type::OID),
+    ];
+    let mut places = format!("SELECT slot, index FROM {rows} WHERE tableoid = ANY($1)");
+    for like in transaction.query_typed(LIKE_TABLES, &values).await? {
+        places += &format!(" UNION SELECT slot, index FROM ONLY {}", like.try_get::<_, &str>(0)?);
+    }
+    let count = format!("SELECT count(*) FROM ({places}) AS places WHERE slot >= {from}");
     let found = transaction.query_typed_one(&count, &[(&tables, Type::OID_ARRAY)]).await?;
     let found = u64::try_from(found.try_get::<_, i64>(0)?)?;
     ensure!(

@@ -77,7 +77,8 @@ impl Memory {
                 format!(
                     "the table {table}, which your triggers write, has been replaced, so it may have \
                  gone back to a backup\nremedy: finish the restore, and then run {adopt} with the \
-                 first slot that your books lack"
+                 first slot that your books lack. If no trigger writes it any more, name the one \
+                 that did with --without-trigger"
                 ),
             )
         } else if let Some(table) = memory.follow_files(transaction, catalogue, names).await? {
@@ -184,11 +185,10 @@ impl Memory {
         let own = [catalogue.tables_of_rows(), vec![catalogue.position]].concat();
         let has_triggers = !catalogue.triggers.is_empty();
         // Deferred triggers would otherwise write only in the commit, where nothing sees it.
+        // Only these are named, since the books' own constraints may rely on being deferred.
         let fire = async {
-            match has_triggers {
-                true => transaction.batch_execute("SET CONSTRAINTS ALL IMMEDIATE").await,
-                false => Ok(()),
-            }
+            let Some(names) = &catalogue.deferrable else { return Ok(()) };
+            transaction.batch_execute(&format!("SET CONSTRAINTS {names} IMMEDIATE")).await
         };
         let (fired, filled, written) = tokio::join!(
             biased;

@@ -236,7 +236,9 @@ impl Adopt {
 
         add_columns(transaction, names, found.version).await?;
         let unsettled = found.evidence.unsettled.filter(|it| it.from < next);
-        Ok((next, Evidence { unsettled, refuted_from: None, ..found.evidence }))
+        // Nothing says which trigger has written which table, so the next rows must show that anew.
+        let books = if self.without_trigger.is_empty() { found.evidence.books } else { Vec::new() };
+        Ok((next, Evidence { unsettled, refuted_from: None, books, ..found.evidence }))
     }
 }
 

@@ -248,7 +248,6 @@ fn every_reader_refuses_a_credential_that_everybody_may_read() {
         &format!("{database} --database-password-file=open"),
         &format!("{database} --database-identity=open"),
         &format!("node --config={}", cluster.config(0)),
-        &format!("node --config={}", cluster.config(1)),
     ] {
         let said = cluster.refusal(&Vec::from_iter(command.split(' ')));
         assert!(
@@ -256,6 +255,10 @@ fn every_reader_refuses_a_credential_that_everybody_may_read() {
             "{command}: {said}"
         );
     }
+    // A node's own settings are closed instead, so that an upgrade does not stop it.
+    cluster.ok(&["charter", "rotate", "--config", &cluster.config(1)]);
+    let mode = cluster.path(&cluster.config(1)).metadata().unwrap();
+    assert_eq!(std::os::unix::fs::MetadataExt::mode(&mode) & 0o777, 0o640);
 }
 
 #[test]

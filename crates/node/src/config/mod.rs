@@ -14,6 +14,8 @@ mod secret;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -30,7 +32,7 @@ use tidelog_core::{
     Charter, Cluster, FileError, Handover, Member, NodeId, Slot, Verifier, is_host_and_port,
     read_toml,
 };
-use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store};
+use tidelog_store::{ArchiveKey, BucketArchive, Disk, FolderArchive, Settings, Store, durable};
 
 /// The file beside `node.toml` with the secret that a validator has dealt towards the coin of `epoch`.
 pub fn coin_seed_file(epoch: u64) -> String {
@@ -101,13 +103,19 @@ impl Config {
             let key = key.to_lowercase();
             key.ends_with("secret_access_key") || key.ends_with("token")
         };
+        anchor(&mut file, path.parent().unwrap_or(Path::new("")));
         if let Some(key) = file.archive.options.keys().find(is_secret) {
+            // The commands write this file open to all, and its secret is added later. Closing it
+            // cannot lock the service out if that owns it, as it does the key file.
+            let owner = |it: &Path| it.metadata().map(|it| it.uid()).ok();
+            if let Some(own) = File::open(path).ok().filter(|_| owner(path) == owner(&file.key)) {
+                durable::hide_from_others(&own);
+            }
             tidelog_core::read_credential(path).map_err(|why| {
                 let remedy = "change its mode, or move the secret to an `AWS_*` variable";
                 FileError::new(path, format!("it holds `archive.options.{key}`, and {why}"), remedy)
             })?;
         }
-        anchor(&mut file, path.parent().unwrap_or(Path::new("")));
         check::settings(&file)
             .map_err(|(problem, remedy)| FileError::new(path, problem, remedy))?;
         for (key, named) in [("cluster", &file.cluster), ("key", &file.key)] {

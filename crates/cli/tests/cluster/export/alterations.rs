@@ -348,3 +348,29 @@ fn a_table_that_a_crash_has_emptied_while_it_was_unlogged_stops_the_export() {
     postgres.start();
     export(&cluster, &postgres, &[]);
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_trigger_may_move_rows_to_another_table_only_if_that_keeps_them_whole() {
+    let cluster = Cluster::running(4);
+    let postgres = database(&cluster);
+    postgres.query(
+        "CREATE FUNCTION file() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+             INSERT INTO day SELECT * FROM jsonb_populate_record(NULL::day, to_jsonb(NEW))
+             WHERE NEW.slot <= (SELECT last FROM wanted); RETURN NULL; END';
+         CREATE TRIGGER file BEFORE INSERT ON tidelog FOR EACH ROW EXECUTE FUNCTION file();
+         CREATE TABLE day (LIKE tidelog); CREATE TABLE wanted AS SELECT 1000000 AS last",
+    );
+    cluster.submit(0, "first");
+    for (spoil, mend) in [
+        ("ALTER TABLE day SET UNLOGGED", "ALTER TABLE day SET LOGGED"),
+        ("ALTER TABLE day DROP data", "ALTER TABLE day ADD data bytea"),
+        ("UPDATE wanted SET last = -1", "UPDATE wanted SET last = 1000000"),
+    ] {
+        postgres.query(spoil);
+        assert!(refusal(&cluster, &postgres, &[]).contains("only 0 of 1 rows"), "{spoil}");
+        postgres.query(mend);
+    }
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
+    assert_rows(&postgres, "day", &expected(&cluster, 0, None).rows);
+}

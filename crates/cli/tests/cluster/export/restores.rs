@@ -587,3 +587,37 @@ fn no_row_goes_into_a_table_that_is_replaced_while_a_write_waits_for_it() {
     until("it has noticed", || exporter.logged().contains(ADOPT));
     assert!(!is_exported(&postgres));
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn a_deferred_check_of_the_books_waits_for_both_halves_of_a_deferred_booking() {
+    let (cluster, postgres) = bank();
+    postgres.query(
+        "CREATE TABLE entries (amount int);
+         CREATE FUNCTION balance() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN ASSERT (SELECT sum(amount) FROM entries) = 0; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER balance AFTER INSERT ON entries INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION balance();
+         CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO entries VALUES (1); INSERT INTO entries VALUES (-1); RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER enter AFTER INSERT ON tidelog INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION enter()",
+    );
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("SELECT count(*) FROM entries"), "2");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn the_table_of_a_trigger_that_was_given_up_is_watched_no_more() {
+    let (cluster, postgres) = bank();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DROP TRIGGER book ON tidelog");
+    let next = postgres.next_slot("tidelog").unwrap();
+    adopt(&cluster, &postgres, next, &["--without-trigger=book"]).unwrap();
+    postgres.query("DROP TABLE wallet; CREATE TABLE wallet ()");
+    cluster.submit(0, "pay bob");
+    assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
+}
