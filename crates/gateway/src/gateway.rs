@@ -18,16 +18,15 @@ use tokio::signal::unix::Signal;
 use tokio::time::Instant;
 
 use crate::audit::AuditLog;
+use crate::budget::{Application, Pool};
 use crate::chain_end::ChainEnd;
 use crate::driver::{Exposure, Handle, Setup};
 use crate::earlier::{Earlier, Import};
 use crate::folder::Evidence;
 use crate::forks::ForkWatch;
 use crate::metrics::Metrics;
-use crate::payments::Payments;
+use crate::payments::{OFFERED_BYTES, Payments};
 use crate::port::{self, Listen, Listener, Recorder, Shared};
-use crate::proofs::Proofs;
-use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::reuse::Reuse;
@@ -91,7 +90,7 @@ impl Gateway {
             }
             None => None,
         };
-        let listener = Listener::bind(listen, access)?;
+        let listener = Listener::bind(listen, access, &client.cluster())?;
         let metrics = Metrics::new(paying.is_some(), |registry| {
             listener.register(registry);
             registry.register_collector(Box::new(SignerMetrics(client.clone())));
@@ -102,13 +101,7 @@ impl Gateway {
             audit_log.map(|path| AuditLog::open(path, is_shared, &metrics)).transpose()?;
         let start = |(paying, means)| start_paying(&client, paying, means, &metrics);
         let (payments, forks) = paying.zip(means).map(start).transpose()?.unzip();
-        let shared = Shared::new(
-            payments,
-            Proofs::new(&client, signers),
-            audit_log,
-            client.clone(),
-            metrics,
-        );
+        let shared = Shared::new(payments, signers, audit_log, client.clone(), metrics);
         Ok(Self { listener, shared, forks, client })
     }
 
@@ -228,6 +221,7 @@ pub(crate) fn start_paying(
             application: Application::unique(),
             client: client.clone(),
             driver,
+            offers: Pool::new(OFFERED_BYTES),
             chain_end,
             exposure,
             first_receipts: receipts.clone(),

@@ -15,8 +15,10 @@
 
 mod audit;
 mod beats;
+mod budget;
 mod chain_end;
 mod cut_over;
+#[allow(clippy::disallowed_methods, reason = "its messages only refer to what callers hold")]
 mod driver;
 mod earlier;
 mod error;
@@ -39,6 +41,7 @@ mod reuse;
 mod rights;
 mod signer_metrics;
 mod signing_key;
+mod statements;
 mod tails;
 
 /// The messages and stubs of the gRPC service, generated from `proto/`.

@@ -15,6 +15,7 @@ use tokio::sync::{OnceCell, oneshot, watch};
 use tokio::time::{timeout, timeout_at};
 
 use crate::Refusal;
+use crate::budget::{Application, Pool};
 use crate::chain_end::ChainEnd;
 use crate::driver::{
     Exposure, Fit, Handle, Known, Offered, Sequence, Settled, Vetting, wall_clock,
@@ -22,7 +23,6 @@ use crate::driver::{
 use crate::earlier::{self, Fate, Import, Turn};
 use crate::folder::Record;
 use crate::metrics::Metrics;
-use crate::queue::Application;
 use crate::readers::Readers;
 use crate::receipts::Receipts;
 use crate::request::{self, Draft, is_party, repeats};
@@ -41,7 +41,14 @@ const IMPORT_AGAIN: Duration = Duration::from_secs(5);
 const OFFER_AGAIN: Duration = Duration::from_millis(10);
 
 /// How many old keys of one group are looked up again at once.
-const LOOKED_UP: usize = 64;
+const LOOKED_UP: usize = 512;
+
+/// The requests that can wait for the driver, each of which counts [`KEY_BYTES`] more for its look-up.
+pub const OFFERED_BYTES: usize = 16 << 20;
+const KEY_BYTES: usize = 1024;
+
+/// How long a comparison waits for one batch. Its download goes on for the retry.
+const BATCH_WAIT: Duration = Duration::from_secs(60);
 
 /// Each application has its own, and so waits only behind its own requests.
 #[derive(Clone)]
@@ -49,6 +56,7 @@ pub struct Payments {
     pub application: Application,
     pub client: Client,
     pub driver: Handle,
+    pub offers: Arc<Pool>,
     pub chain_end: ChainEnd,
     pub exposure: Exposure,
     pub receipts: Receipts,
@@ -170,24 +178,30 @@ pub struct SharedProof(OnceCell<Result<(), Refusal>>);
 pub struct Accepted {
     /// `None` for those that are pending.
     replies: Vec<Option<Reply>>,
+    /// Retries that differ from what their keys have paid, and have no reply yet.
+    uncompared: Vec<Retry>,
     settled: oneshot::Receiver<Vec<Settled>>,
     since: Instant,
     /// The replies that an earlier outbox gave, by rising place among all requests.
     earlier: Vec<(usize, Reply)>,
 }
 
+/// A request at some place in its group, with the record of its key.
+type Retry = (usize, Record, Request);
+
 impl Accepted {
     fn nothing() -> Self {
         let (sender, settled) = oneshot::channel();
         _ = sender.send(Vec::new());
-        Self { replies: Vec::new(), settled, since: Instant::now(), earlier: Vec::new() }
+        let (replies, uncompared, earlier) = Default::default();
+        Self { replies, uncompared, settled, since: Instant::now(), earlier }
     }
 }
 
 impl Payments {
     /// The same, with a share and turns of its own.
     pub fn for_another_application(&self) -> Self {
-        let [receipts, first_receipts] = [(); 2].map(|()| self.receipts.with_own_turns());
+        let [receipts, first_receipts] = [(); 2].map(|()| self.receipts.for_another_application());
         Self { application: Application::unique(), receipts, first_receipts, ..self.clone() }
     }
 
@@ -217,7 +231,7 @@ impl Payments {
         refusal.map_or(Ok(()), |error| Err(Refusal::Invalid(error.to_string())))
     }
 
-    /// Takes the new keys among `drafts`, and answers the settled ones.
+    /// Takes the new keys among `drafts`, and finds the settled ones. [`Self::compare`] must follow.
     pub async fn accept(
         &self,
         drafts: Vec<Draft>,
@@ -282,20 +296,35 @@ impl Payments {
         let refuse_all = |_: &Refusal| _ = self.metrics.refused.inc_by(requests.len() as u64);
         let Offered { mut answers, taken, contested, settled } = offered.inspect_err(refuse_all)?;
         self.confirm_old_keys(&mut answers, &requests, proof).await;
-        let (mut replies, mut failure) = (Vec::with_capacity(answers.len()), None);
-        for (answer, request) in answers.into_iter().zip(&*requests) {
+        let (mut replies, mut uncompared) = (Vec::with_capacity(answers.len()), Vec::new());
+        for (place, (answer, request)) in answers.into_iter().zip(&*requests).enumerate() {
             replies.push(match answer {
                 Ok(Known::Pending) => None,
-                Ok(Known::Settled(record)) => {
-                    Some(self.compare(record, request, &mut failure).await)
+                Ok(Known::Settled(record)) if request.differs_from(record.verdict) => {
+                    uncompared.push((place, record, request.clone()));
+                    None
                 }
+                Ok(Known::Settled(record)) => Some(Ok(Outcome::Recorded(record))),
                 Err(refusal) => Some(Err(refusal)),
             });
         }
         self.metrics.accepted.inc_by(taken as u64);
         self.metrics.conflicts.inc_by(contested as u64);
-        self.count(replies.iter().flatten(), replies.len() - taken - contested);
-        Ok(Accepted { replies, settled, since, earlier: Vec::new() })
+        self.count(replies.iter().flatten(), replies.len() - taken - contested - uncompared.len());
+        Ok(Accepted { replies, uncompared, settled, since, earlier: Vec::new() })
+    }
+
+    /// Answers the retries in all these `parts` that are not exact.
+    pub async fn compare(&self, parts: &mut [Accepted]) {
+        let retries = parts.iter_mut().enumerate().flat_map(|(part, it)| {
+            let retries = std::mem::take(&mut it.uncompared).into_iter();
+            retries.map(move |(place, record, request)| ((part, place), record, request))
+        });
+        let replies = self.replies_to(retries.collect()).await;
+        self.count(replies.iter().map(|(_, reply)| reply), replies.len());
+        for ((part, place), reply) in replies {
+            parts[part].replies[place] = Some(reply);
+        }
     }
 
     /// Replaces the `answers` whose keys another gateway may have used again since.
@@ -369,13 +398,10 @@ impl Payments {
         wait: Wait,
         sequence: Option<&Sequence>,
     ) -> Result<Offered, Refusal> {
-        let offer = || {
-            self.driver.offer(
-                self.application,
-                requests.clone(),
-                sequence.cloned(),
-                vetting.clone(),
-            )
+        let bytes = requests.iter().map(|it| it.envelope().bytes().len() + KEY_BYTES).sum();
+        let offer = || async {
+            let _share = self.offers.take(self.application, bytes).await;
+            self.driver.offer(self.application, requests, sequence.cloned(), vetting.clone()).await
         };
         self.patiently(wait, offer).await
     }
@@ -431,14 +457,16 @@ impl Payments {
 
     /// Waits for the outcome of each, or says why it gets none.
     pub async fn outcomes(&self, accepted: Accepted) -> Result<Vec<Reply>, Refusal> {
-        let (Accepted { mut replies, settled, since, earlier }, mut failure) = (accepted, None);
+        let (Accepted { mut replies, settled, since, earlier, .. }, mut retries) =
+            (accepted, vec![]);
         for Settled { place, fit, record, other } in
             settled.await.map_err(|_| self.driver.why_dropped())?
         {
             replies[place] = Some(match (record, other) {
                 (None, _) => Err(Refusal::Skipped.into()),
                 (Some(record), Some(request)) if fit == Fit::Same => {
-                    self.compare(record, &request, &mut failure).await
+                    retries.push((place, record, *request));
+                    continue;
                 }
                 // The request itself was not kept, since nothing would bound such requests' memory.
                 (Some(_), Some(_)) => {
@@ -450,6 +478,9 @@ impl Payments {
                 }
                 (Some(record), None) => Ok(Outcome::Recorded(record)),
             });
+        }
+        for (place, reply) in self.replies_to(retries).await {
+            replies[place] = Some(reply);
         }
         self.metrics.answer_seconds.observe(since.elapsed().as_secs_f64());
         let mut all = Vec::with_capacity(replies.len() + earlier.len());
@@ -588,23 +619,28 @@ impl Payments {
         }
     }
 
-    /// The reply to `request`, whose key is settled. Unless it is an exact retry, that takes the payment
-    /// itself. After one `failure` to get that, no other is waited for.
-    async fn compare(
-        &self,
-        record: Record,
-        request: &Request,
-        failure: &mut Option<Refusal>,
-    ) -> Reply {
-        if !request.differs_from(record.verdict) {
-            return Ok(Outcome::Recorded(record));
+    /// The reply to each of `retries`, which takes the payment that its key has paid. They go in the
+    /// log's order, so each batch is loaded once. After one failure, no other is waited for.
+    async fn replies_to<P>(&self, mut retries: Vec<(P, Record, Request)>) -> Vec<(P, Reply)> {
+        retries.sort_unstable_by_key(|(_, record, _)| record.position);
+        let (mut replies, mut last_batch, mut failure) = (Vec::new(), None, None::<Refusal>);
+        for (place, record, request) in retries {
+            let receipt = match failure.clone() {
+                None => timeout(BATCH_WAIT, self.receipts.next(record, &mut last_batch)).await,
+                Some(failure) => Ok(Err(failure)),
+            };
+            let late = || Refusal::Interrupted("the batch of that key is still on its way".into());
+            let reply = receipt
+                .unwrap_or_else(|_| Err(late()))
+                .inspect_err(|it| failure = Some(it.clone()));
+            let reply = reply.and_then(|receipt| match self.readers.paid(&receipt) {
+                Some(paid) if repeats(request.envelope(), &paid) => Ok(Outcome::Recorded(record)),
+                _ => Err(Refusal::Conflict),
+            });
+            replies.push((place, reply.map_err(Box::new)));
+            tokio::task::coop::consume_budget().await;
         }
-        failure.clone().map_or(Ok(()), Err)?;
-        let receipt =
-            self.receipts.of(record).await.inspect_err(|it| *failure = Some(it.clone()))?;
-        let paid = self.readers.paid(&receipt);
-        let is_retry = paid.is_some_and(|paid| repeats(request.envelope(), &paid));
-        if is_retry { Ok(Outcome::Recorded(record)) } else { Err(Box::new(Refusal::Conflict)) }
+        replies
     }
 }
 

@@ -1,36 +1,49 @@
-//! Receipts by position, statements, and verdicts on both: what HTTP and gRPC have in common.
+//! Receipts by position, and verdicts on receipts and statements: what HTTP and gRPC have in common.
 //!
 //! None of this uses the folder, or a connection or a turn that a payment needs.
 
-use std::io::Read;
-use std::ops::Range;
-use std::time::Duration;
+use std::io::{self, BufReader, Read, Write};
+use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::{Stream, stream};
-use tidelog_client::{Client, Error, PeriodError, StatementWriter};
-use tidelog_core::{Cluster, Envelope, Position, Receipt, Signers, Timestamp, decode_text};
-use tidelog_verdict::{Judge, Malformed, Surroundings, Terms, Unproven, is_statement, parse};
+use bytes::{Buf, Bytes};
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tidelog_client::{Client, Error};
+use tidelog_core::{Cluster, Position, Receipt, Signers, decode_text};
+use tidelog_listener::{Budget, Charge};
+use tidelog_verdict::{Judge, Malformed, Surroundings, Terms, Unproven, parse};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::task::{coop, spawn_blocking};
 
 use crate::Refusal;
-use crate::reads::PAUSE_AFTER;
+use crate::budget::Upstream;
 
-/// The most that a receipt or a statement may have, to be verified here.
-pub const PROOF_BYTES: usize = 16_000_000;
-/// A statement is sent in parts of at most this size. One that fits in a single part is sent whole or not at all.
-const PART_BYTES: usize = 1 << 20;
-/// How long a statement waits for the end of its period, and how often it asks meanwhile.
-const PERIOD_WAIT: Duration = Duration::from_secs(10);
-const PERIOD_PAUSE: Duration = Duration::from_millis(250);
+/// The most that a receipt may have, to be verified here.
+pub const RECEIPT_BYTES: usize = 16_000_000;
+/// The same for a verdict, and for a statement that is one message of gRPC.
+pub const VERDICT_BYTES: usize = 256_000_000;
+/// So many bytes show whether a proof is meant as a statement.
+pub const START_BYTES: usize = 64;
 
+/// Those of one application.
 #[derive(Clone)]
 pub struct Proofs {
-    client: Client,
-    signers: Option<Signers>,
+    pub upstream: Upstream,
+    /// Statements must be attested by these, or else by the listed mirrors.
+    pub signers: Option<Signers>,
+}
+
+/// What an application asks a verdict on.
+pub enum Proof {
+    Receipt(Bytes),
+    /// It is judged as it arrives, and so may have any size.
+    Statement(BoxStream<'static, Result<Bytes, Refusal>>),
+}
+
+impl Proof {
+    pub fn receipt(text: Bytes) -> Result<Self, Refusal> {
+        (text.len() <= RECEIPT_BYTES).then_some(Self::Receipt(text)).ok_or(Refusal::ProofTooLarge)
+    }
 }
 
 /// What `tidelog verify --json` prints of a proof that holds.
@@ -40,98 +53,120 @@ pub struct Verdict {
 }
 
 impl Proofs {
-    /// Statements must be attested by `signers`, or else by the listed mirrors.
-    pub fn new(client: &Client, signers: Option<Signers>) -> Self {
-        Self { client: client.separate(), signers }
-    }
-
     /// It has a disclosure if the gateway's view keys open its payment.
     pub async fn receipt(&self, position: Position) -> Result<Receipt, Refusal> {
-        self.client.receipt(position).await.map_err(|error| match error {
-            Error::NotFound { .. } => Refusal::NoReceipt(error.to_string()),
-            error => error.into(),
+        self.upstream.ask(|| self.upstream.client.receipt(position)).await?.map_err(|error| {
+            match error {
+                Error::NotFound { .. } => Refusal::NoReceipt(error.to_string()),
+                error => error.into(),
+            }
         })
     }
 
-    /// The text of a statement, in parts. `held` is kept for as long as those are being made.
-    pub async fn statement<T: Send + 'static>(
-        &self,
-        topic: String,
-        period: Range<Timestamp>,
-        held: T,
-    ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<T>, Refusal> {
-        Envelope::check_topic(topic.as_bytes()).map_err(|it| Refusal::Invalid(it.to_string()))?;
-        let mut writer = self.start_statement(topic.into(), period).await?;
-        let first = next_lines(&mut writer).await?;
-        // A stream is not polled while its application is slow, so only a task can notice that.
-        let (sender, parts) = mpsc::channel(1);
-        let task = JoinSet::from_iter([async move {
-            if let Err(refusal) = send_parts(writer, first, &sender).await {
-                _ = sender.send(Err(refusal)).await;
-            }
-            drop(held);
-        }]);
-        Ok(stream::unfold((parts, task), async |(mut parts, task)| {
-            Some((parts.recv().await?, (parts, task)))
-        }))
-    }
-
-    async fn start_statement(
-        &self,
-        topic: Bytes,
-        period: Range<Timestamp>,
-    ) -> Result<StatementWriter, Error> {
-        // An application that stops reading then holds up no connection but its statement's own.
-        let (client, give_up_at) = (self.client.separate(), Instant::now() + PERIOD_WAIT);
-        loop {
-            match client.statement(topic.clone(), period.clone()).await {
-                // The log's time can be a moment behind the clock by which the period was named.
-                Err(Error::Period(PeriodError::Open(now)))
-                    if period.end.since(now) < PERIOD_WAIT && Instant::now() < give_up_at =>
-                {
-                    sleep(PERIOD_PAUSE).await;
-                }
-                started => return started,
-            }
-        }
-    }
-
-    /// Judges one receipt or one statement, as the gateway's own party. That takes a thread, which
-    /// keeps `held`, since it goes on when its caller hangs up.
+    /// Judges `proof` as the gateway's own party, and charges `verdicts` for what that writes. It
+    /// takes a thread, which keeps `held`, since it goes on when its caller hangs up.
     pub async fn verify(
-        &self,
-        proof: Bytes,
+        self,
+        proof: Proof,
         may_stay_sealed: bool,
+        verdicts: &Arc<Budget>,
         held: impl Send + 'static,
     ) -> Result<Verdict, Refusal> {
-        let (this, runtime) = (self.clone(), Handle::current());
-        let judge = move || (runtime.block_on(this.judge(&proof, may_stay_sealed)), held).0;
+        let (held, runtime) = ((held, self.upstream.hold().await?), Handle::current());
+        let out = Charging { text: Vec::new(), charge: verdicts.overdraw(0) };
+        let judge = move || (runtime.block_on(self.judge(proof, may_stay_sealed, out)), held).0;
         let verdict = spawn_blocking(judge).await;
-        verdict
-            .map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))?
-            .map_err(refusal)
+        verdict.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))?
     }
 
-    async fn judge(&self, proof: &[u8], may_stay_sealed: bool) -> anyhow::Result<Verdict> {
+    async fn judge(
+        &self,
+        proof: Proof,
+        may_stay_sealed: bool,
+        mut out: Charging,
+    ) -> Result<Verdict, Refusal> {
+        let client = &self.upstream.client;
         let terms = Terms {
             name: "the body",
             cluster_file: "the gateway's cluster file",
-            view_keys: self.client.view_keys(),
+            view_keys: client.view_keys(),
             may_stay_sealed,
             accepts_retired_keys: false,
             json: true,
         };
-        let (mut judge, mut text) = (Judge::new(self.client.cluster(), terms, self), String::new());
-        decode_text(proof).read_to_string(&mut text).map_err(|it| terms.not_a_receipt(&it))?;
-        if is_statement(&proof[..proof.len().min(64)]) {
-            let mut lines = Vec::new();
-            judge.statement(text.as_bytes(), &mut lines).await?;
-            return Ok(Verdict { lines: String::from_utf8(lines)?, is_of_statement: true });
+        let mut judge = Judge::new(client.cluster(), terms, self);
+        match proof {
+            Proof::Receipt(proof) => {
+                let judge = async {
+                    let mut text = String::new();
+                    let read = decode_text(&proof[..]).read_to_string(&mut text);
+                    read.map_err(|it| terms.not_a_receipt(&it))?;
+                    let receipt = parse(&text).map_err(|it| terms.not_a_receipt(&it))?;
+                    let meaning = judge.verify(&receipt).await?;
+                    judge.confirm(&receipt).await?;
+                    judge.verdict(receipt, meaning)
+                };
+                Ok(Verdict { lines: judge.await.map_err(refusal)? + "\n", is_of_statement: false })
+            }
+            Proof::Statement(parts) => {
+                let mut upload = Upload { parts, rest: Bytes::new(), failure: None };
+                let text = BufReader::new(decode_text(&mut upload));
+                if let Err(error) = judge.statement(text, &mut out).await {
+                    drop(out);
+                    let refusal = upload.failure.clone().unwrap_or_else(|| refusal(error));
+                    // A client that is still sending would see a broken connection instead.
+                    _ = io::copy(&mut upload.take(VERDICT_BYTES as u64), &mut io::sink());
+                    return Err(refusal);
+                }
+                let lines = String::from_utf8(out.text).expect("JSON is text");
+                Ok(Verdict { lines, is_of_statement: true })
+            }
         }
-        let receipt = parse(&text).map_err(|it| terms.not_a_receipt(&it))?;
-        let meaning = judge.verify(&receipt).await?;
-        judge.confirm(&receipt).await?;
-        Ok(Verdict { lines: judge.verdict(receipt, meaning)? + "\n", is_of_statement: false })
+    }
+}
+
+/// A statement that is arriving. Reading it blocks.
+struct Upload {
+    parts: BoxStream<'static, Result<Bytes, Refusal>>,
+    rest: Bytes,
+    failure: Option<Refusal>,
+}
+
+impl Read for Upload {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.rest.is_empty() && self.failure.is_none() {
+            // The judge never yields to tokio meanwhile, which would renew its task's budget.
+            match futures::executor::block_on(coop::unconstrained(self.parts.next())) {
+                Some(Ok(part)) => self.rest = part,
+                Some(Err(refusal)) => self.failure = Some(refusal),
+                None => return Ok(0),
+            }
+        }
+        self.failure.clone().map_or(Ok(()), |it| Err(io::Error::other(it)))?;
+        (&mut self.rest).reader().read(buffer)
+    }
+}
+
+/// A verdict that is being written. None of it is sent before its end, which decides its status.
+struct Charging {
+    text: Vec<u8>,
+    charge: Charge,
+}
+
+impl Write for Charging {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = self.text.len() + bytes.len();
+        if length > VERDICT_BYTES {
+            return Err(io::Error::other(Refusal::ProofTooLarge));
+        }
+        if !self.charge.try_resize(length) {
+            return Err(io::Error::other(Refusal::Busy));
+        }
+        self.text.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
@@ -139,7 +174,7 @@ impl Surroundings for Proofs {
     const KEEPS_UP: bool = true;
 
     async fn connect(&self, _: &Cluster) -> anyhow::Result<Client> {
-        Ok(self.client.clone())
+        Ok(self.upstream.client.clone())
     }
 
     fn signers(&self, _: &Cluster) -> anyhow::Result<Option<Signers>> {
@@ -154,6 +189,10 @@ impl Surroundings for Proofs {
 /// Why a proof gets no verdict. The judge's own remedies name the flags of a command, and are left out.
 /// Only a finding about the proof itself is final.
 fn refusal(error: anyhow::Error) -> Refusal {
+    let own = error.downcast_ref::<io::Error>().and_then(|it| it.get_ref()?.downcast_ref());
+    if let Some(refusal) = own {
+        return Refusal::clone(refusal);
+    }
     let problem = error.to_string().lines().next().unwrap_or_default().to_owned();
     match error.downcast_ref::<Error>() {
         Some(Error::Forged(_)) => Refusal::Unproven(problem),
@@ -164,35 +203,6 @@ fn refusal(error: anyhow::Error) -> Refusal {
         }
         None => Refusal::Cluster(problem),
     }
-}
-
-/// Whole lines of at least [`PART_BYTES`], or all that are left.
-async fn next_lines(writer: &mut StatementWriter) -> Result<Bytes, Refusal> {
-    let mut text = Vec::new();
-    while text.len() < PART_BYTES
-        && let Some(line) = writer.next().await?
-    {
-        serde_json::to_writer(&mut text, &line).expect("a line can be JSON");
-        text.push(b'\n');
-    }
-    Ok(text.into())
-}
-
-async fn send_parts(
-    mut writer: StatementWriter,
-    mut unsent: Bytes,
-    parts: &mpsc::Sender<Result<Bytes, Refusal>>,
-) -> Result<(), Refusal> {
-    while !unsent.is_empty() {
-        if timeout(PAUSE_AFTER, parts.reserve()).await.is_err() {
-            writer.pause();
-        }
-        _ = parts.send(Ok(unsent.split_to(unsent.len().min(PART_BYTES)))).await;
-        if unsent.is_empty() {
-            unsent = next_lines(&mut writer).await?;
-        }
-    }
-    Ok(())
 }
 
 #[cfg(test)]

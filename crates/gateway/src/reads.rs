@@ -10,26 +10,28 @@
 //! A page of a topic names its [`Tail`], which the application sends with its next request. So the
 //! late check goes on at whichever gateway gets that, also if this one is gone.
 
-use std::collections::VecDeque;
 use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tidelog_client::{
-    CROWDED_ENTRIES, Client, Delivery, Entry, EntryReader, Origin, Reached, Read, Seen, Select,
-    Tail,
+    CROWDED_ENTRIES, Client, Delivery, Entries, Entry, EntryReader, Origin, Reached, Read, Seen,
+    Select, Tail,
 };
 use tidelog_core::{Cluster, Envelope, Position, Sealed, Slot};
 use tokio::time::{Instant, timeout_at};
 
+use crate::budget::{Cache, Turn, Upstream};
 use crate::forks::ReadWatch;
 use crate::{Refusal, tails};
 
-/// Cursors that are kept between reads, and the memory that they may take between them. The newest is
-/// kept in any case.
-const KEPT: usize = 64;
+/// The memory of the cursors that are kept between reads.
 const KEPT_BYTES: usize = 4_000_000 * REMEMBERED_BYTES;
+/// That of the comparisons which are kept for a retry, and about what each takes for a slot.
+const COMPARED_BYTES: usize = 32 << 20;
+const SEEN_SLOT_BYTES: usize = 40;
 /// About what a reader takes for each unsigned payment that it remembers.
 const REMEMBERED_BYTES: usize = 40;
 /// A page ends with the batch that takes it past this.
@@ -125,12 +127,14 @@ impl Ahead {
     }
 }
 
+/// Those of one application.
 #[derive(Clone)]
 pub struct Reads {
-    pub client: Client,
+    pub(crate) upstream: Upstream,
     pub forks: ReadWatch,
-    /// The newest first, each with its bytes.
-    kept: Arc<Mutex<VecDeque<(Cursor, usize)>>>,
+    kept: Arc<Mutex<Cache<Cursor>>>,
+    /// What requests have begun to compare. A retry goes on there, or might never get further.
+    comparisons: Arc<Mutex<Cache<Comparison>>>,
 }
 
 pub struct Cursor {
@@ -138,6 +142,7 @@ pub struct Cursor {
     /// What its reader is after, but for the slot.
     select: Select,
     reader: EntryReader,
+    turn: Turn,
     delivery: Delivery,
     forks: ReadWatch,
     checked_request: Option<u64>,
@@ -147,8 +152,8 @@ pub struct Cursor {
     ahead: Ahead,
     /// From its last page's tail to the end of what it has read.
     seen: Seen,
-    /// What a request has begun to compare. Its retry goes on there, or might never get further.
-    comparison: Option<Comparison>,
+    /// Whether it has given a page since its read began.
+    has_given_page: bool,
     /// When a validator last named its prefix.
     told_at: Instant,
     /// Whether the present read has reached its end, rather than being cut short.
@@ -157,8 +162,8 @@ pub struct Cursor {
 
 /// A read of the slots of an application's tail.
 struct Comparison {
-    /// That tail's first slot, and the client's last refutation when the read began.
-    began: (Slot, Option<Slot>),
+    /// That tail's topic and first slot, and the client's last refutation when the read began.
+    began: (Bytes, Slot, Option<Slot>),
     seen: Seen,
     /// Whether it has read all of that itself.
     is_first_hand: bool,
@@ -166,12 +171,26 @@ struct Comparison {
 
 impl Reads {
     pub fn new(client: Client) -> Self {
-        Self { forks: ReadWatch::new(client.clone()), client, kept: Arc::default() }
+        Self {
+            upstream: Upstream::new(&client),
+            forks: ReadWatch::new(client),
+            kept: Arc::new(Mutex::new(Cache::new(KEPT_BYTES))),
+            comparisons: Arc::new(Mutex::new(Cache::new(COMPARED_BYTES))),
+        }
+    }
+
+    /// The same, with turns and connections of its own.
+    pub fn for_another_application(&self) -> Self {
+        Self { upstream: self.upstream.for_another_application(), ..self.clone() }
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.upstream.client
     }
 
     /// How far a node says that it has the log.
     pub async fn prefix(&self) -> Result<Slot, tidelog_client::Error> {
-        let mut reader = self.client.read(Read { from: BEYOND_THE_LOG, ..Read::default() });
+        let mut reader = self.client().read(Read { from: BEYOND_THE_LOG, ..Read::default() });
         Ok(reader.next().await.unwrap_or(Err(tidelog_client::Error::Stopped))?.retrieved)
     }
 
@@ -184,18 +203,18 @@ impl Reads {
         if matches!(start, Start::Latest)
             || matches!(start, Start::At(it) if it >= BEYOND_THE_LOG.slot)
         {
-            wanted.discarded = self.client.last_refuted();
+            wanted.discarded = self.client().last_refuted();
         }
         wanted.select.from = match start {
             Start::At(slot) => slot,
             Start::Oldest => Slot(0),
-            Start::Latest => self.client.fresh_head().await?,
+            Start::Latest => self.upstream.ask(|| self.client().fresh_head()).await??,
         };
         // A mistyped name would otherwise seem to have paid nothing.
         if let Some(name) = &wanted.payer {
             let lists_it = |cluster: &Cluster| cluster.payers().iter().any(|it| it.name == *name);
-            if !lists_it(&self.client.cluster())
-                && !lists_it(&*self.client.look_for(lists_it).await?)
+            if !lists_it(&self.client().cluster())
+                && !lists_it(&*self.upstream.ask(|| self.client().look_for(lists_it)).await??)
             {
                 let problem = "`payer` must name a payer that a charter has listed";
                 return Err(Refusal::Invalid(problem.into()));
@@ -212,26 +231,29 @@ impl Reads {
     pub async fn update_prefix(&self, wanted: &Wanted, limit: u64) {
         let select = &wanted.select;
         let is_meant = |cursor: &Cursor| {
-            cursor.is_at(wanted) && cursor.overflows(limit) && !cursor.ahead.is_period_over
+            self.can_resume(cursor, wanted)
+                && cursor.overflows(limit)
+                && !cursor.ahead.is_period_over
         };
         if let Some(until) = select.until
-            && self.kept.lock().iter().any(|(it, _)| is_meant(it))
+            && self.kept.lock().iter().any(is_meant)
         {
-            let Ok(Reached::NotYet { end, .. }) = self.client.find_end(until).await else {
-                return self.kept.lock().retain(|(it, _)| !is_meant(it));
+            let found = self.upstream.ask(|| self.client().find_end(until)).await;
+            let Ok(Ok(Reached::NotYet { end, .. })) = found else {
+                return self.kept.lock().retain(|it| !is_meant(it));
             };
-            for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
+            for cursor in self.kept.lock().iter_mut().filter(|it| is_meant(it)) {
                 cursor.ahead.retrieved = cursor.ahead.retrieved.max(end);
             }
         }
-        let is_old = |(it, _): &(Cursor, usize)| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
+        let is_old = |it: &Cursor| is_meant(it) && it.told_at.elapsed() >= PREFIX_AGE;
         if select.current || !self.kept.lock().iter().any(is_old) {
             return;
         }
-        let Ok(prefix) = self.prefix().await else {
+        let Ok(Ok(prefix)) = self.upstream.ask(|| self.prefix()).await else {
             return self.kept.lock().retain(|it| !is_old(it));
         };
-        for (cursor, _) in self.kept.lock().iter_mut().filter(|(it, _)| is_meant(it)) {
+        for cursor in self.kept.lock().iter_mut().filter(|it| is_meant(it)) {
             cursor.ahead.retrieved = cursor.ahead.retrieved.max(prefix);
             cursor.told_at = Instant::now();
         }
@@ -241,17 +263,16 @@ impl Reads {
     pub fn resume(&self, wanted: Wanted, limit: u64) -> Result<Cursor, Refusal> {
         let current = wanted.select.current;
         // Entries that were read ahead could fill a page before anything shows it to be current.
-        let fits = |(cursor, _): &(Cursor, usize)| {
-            cursor.is_at(&wanted) && !(current && cursor.overflows(limit))
-        };
-        let found = {
-            let mut kept = self.kept.lock();
-            kept.iter().position(fits).and_then(|at| kept.remove(at))
-        };
-        let Some((mut cursor, _)) = found else { return self.open(&self.client, wanted, 0) };
+        let fits = |it: &Cursor| self.can_resume(it, &wanted) && !(current && it.overflows(limit));
+        let found = self.kept.lock().take(fits);
+        let Some(mut cursor) = found else { return self.open(wanted, 0) };
         cursor.delivery.restart(wanted.select.from, wanted.discarded);
         (cursor.ahead.current, cursor.has_ended) = (false, false);
         cursor.review().map(|_| cursor)
+    }
+
+    fn can_resume(&self, cursor: &Cursor, wanted: &Wanted) -> bool {
+        cursor.turn.application() == self.upstream.application && cursor.is_at(wanted)
     }
 
     /// Fails unless this gateway finds the same as the `tail` that the application of `cursor` has
@@ -265,23 +286,37 @@ impl Reads {
         };
         let mut known = {
             let kept = self.kept.lock();
-            let cursors = kept.iter().map(|(it, _)| it).chain([&*cursor]);
+            let cursors = kept.iter().chain([&*cursor]);
             let seen =
                 cursors.filter(|it| it.select.topic == cursor.select.topic).map(|it| &it.seen);
             seen.filter(|it| it.slots().contains(&from)).max_by_key(|it| it.slots().end).cloned()
         };
         // What a cursor has seen may have been refuted since, so only a new read finds a difference.
         loop {
-            let (began, known) = ((from, self.client.last_refuted()), known.take());
-            cursor.comparison.take_if(|it| it.began != began);
-            let Comparison { seen, .. } = cursor.comparison.get_or_insert_with(|| {
+            let (began, known) =
+                ((topic.clone(), from, self.client().last_refuted()), known.take());
+            let begun = self
+                .comparisons
+                .lock()
+                .take(|it| it.began == began && it.seen.slots().end <= until);
+            let comparison = begun.unwrap_or_else(|| {
                 let is_first_hand = known.is_none();
                 Comparison { began, seen: known.unwrap_or(Seen::none(from)), is_first_hand }
             });
-            let read = self.client.read_tail(topic.clone(), seen, until).await;
+            let mut comparison = scopeguard::guard(comparison, |it| {
+                let bytes = it.seen.slots().end.minus(from.0).0 as usize * SEEN_SLOT_BYTES;
+                self.comparisons.lock().put(self.upstream.application, bytes, it);
+            });
+            let read = loop {
+                let read = self.client().read_tail(topic.clone(), &mut comparison.seen, until);
+                if let Some(read) = cursor.turn.run(false, read).await? {
+                    break read;
+                }
+            };
+            cursor.turn.give_back();
             cursor.check_delivered().and(read.map_err(Refusal::from))?;
             let Comparison { mut seen, is_first_hand, .. } =
-                cursor.comparison.take().expect("it was just read");
+                scopeguard::ScopeGuard::into_inner(comparison);
             if seen.digest(from..until) == digest {
                 seen.forget_before(from);
                 cursor.seen.prepend(seen);
@@ -297,19 +332,12 @@ impl Reads {
 
     pub fn keep(&self, mut cursor: Cursor) {
         cursor.stop_reading();
-        let (bytes, mut kept) = (cursor.bytes(), self.kept.lock());
-        kept.truncate(KEPT - 1);
-        let mut total = bytes;
-        kept.retain(|(_, older)| {
-            total += older;
-            total <= KEPT_BYTES
-        });
-        kept.push_front((cursor, bytes));
+        self.kept.lock().put(self.upstream.application, cursor.bytes(), cursor);
     }
 
-    /// A cursor that reads through `client`, from `index` in the first slot that is `wanted`.
-    pub fn open(&self, client: &Client, wanted: Wanted, index: u32) -> Result<Cursor, Refusal> {
-        let Wanted { select, payer, discarded } = wanted;
+    /// A cursor that reads from `index` in the first slot that is `wanted`.
+    pub fn open(&self, wanted: Wanted, index: u32) -> Result<Cursor, Refusal> {
+        let (Wanted { select, payer, discarded }, client) = (wanted, self.client());
         let (mut delivery, from) =
             (client.delivery(&select), Position { slot: select.from, index });
         delivery.restart(slot_after(from), discarded);
@@ -317,6 +345,7 @@ impl Reads {
         Ok(Cursor {
             client: client.clone(),
             reader: client.read_ahead(select.clone()).keeping_tails(),
+            turn: self.upstream.turn(),
             select,
             delivery,
             forks: self.forks.clone(),
@@ -325,7 +354,7 @@ impl Reads {
             from,
             ahead: Ahead::nothing(from.slot),
             seen: Seen::none(from.slot),
-            comparison: None,
+            has_given_page: false,
             told_at: Instant::now(),
             has_ended: false,
         })
@@ -348,6 +377,7 @@ impl Cursor {
     fn read_on(&mut self, follow: bool, current: bool) {
         (self.select.follow, self.select.current) = (follow, current);
         self.reader.resume(follow, current);
+        self.has_given_page = false;
     }
 
     /// Fails if the application may hold something that has been refuted.
@@ -376,6 +406,7 @@ impl Cursor {
             self.reader =
                 self.client.read_ahead(Select { from, ..self.select.clone() }).keeping_tails();
             (self.ahead, self.has_ended) = (Ahead::nothing(from), false);
+            self.has_given_page = false;
             self.seen.forget_from(from);
         }
         Ok(is_stale)
@@ -395,25 +426,52 @@ impl Cursor {
     }
 
     async fn read_page(&mut self) -> Result<bool, Refusal> {
-        let ahead = &mut self.ahead;
-        let Some(page) = self.reader.peek().await.transpose()? else {
+        let (more, ahead) = (self.next_entries().await?, &mut self.ahead);
+        let Some(more) = more else {
             // Whatever the validator claims to have, this is all that it gives.
             ahead.retrieved = ahead.retrieved.min(ahead.next);
             self.has_ended = true;
             return Ok(false);
         };
-        self.forks.admit(page.provenance(), self.select.follow, &mut self.checked_request).await?;
-        self.seen.add(page.stretch());
-        let more = page.take();
         ahead.is_period_over = self.reader.is_period_over();
-        (ahead.next, ahead.retrieved, ahead.current) = (more.next, more.retrieved, more.current);
+        ahead.current =
+            more.current || (ahead.current && self.select.follow && self.select.current);
+        (ahead.next, ahead.retrieved) = (more.next, more.retrieved);
         let is_wanted = |it: &Entry| {
             it.position >= self.from
                 && self.payer.as_ref().is_none_or(|name| it.payer() == Some(name))
         };
         ahead.entries.extend(more.into_all().into_iter().filter(is_wanted));
-        self.told_at = Instant::now();
+        (self.told_at, self.has_given_page) = (Instant::now(), true);
         Ok(true)
+    }
+
+    /// The reader's next page, in as many turns as that takes.
+    async fn next_entries(&mut self) -> Result<Option<Entries>, Refusal> {
+        let (follow, current, mut has_resumed) = (self.select.follow, self.select.current, false);
+        loop {
+            let step = async {
+                let Some(page) = self.reader.peek().await.transpose()? else { return Ok(None) };
+                self.forks.admit(page.provenance(), follow, &mut self.checked_request).await?;
+                self.seen.add(page.stretch());
+                Ok(Some(page.take()))
+            };
+            let is_at_tip = follow && self.ahead.next >= self.ahead.retrieved;
+            match self.turn.run(follow, step).await? {
+                Some(Ok(Some(page)))
+                    if has_resumed
+                        && self.has_given_page
+                        && page.next == self.ahead.next
+                        && !self.reader.is_period_over() => {}
+                Some(outcome) => return outcome,
+                // Only a new read says that there is nothing new, and so lets its next turn end.
+                None if is_at_tip => {
+                    self.reader.resume(true, current && !self.ahead.current);
+                    has_resumed = true;
+                }
+                None => self.reader.pause(),
+            }
+        }
     }
 
     /// Reads enough for a page of `limit` entries, waits up to `wait_until` for the first, and then
@@ -463,11 +521,13 @@ impl Cursor {
     /// Closes its stream, which would hold up the others of its connection. It keeps what it has read.
     fn stop_reading(&mut self) {
         self.reader.resume(false, false);
+        self.turn.give_back();
     }
 
     /// The same, but the read goes on as it was asked for. Returns the prefix that its source had named.
     pub fn pause(&mut self) -> Slot {
         self.reader.pause();
+        self.turn.give_back();
         self.ahead.retrieved
     }
 

@@ -3,32 +3,31 @@
 //! What the folder lacks of those is fetched from the log, and gives the same receipt. Cutting takes the
 //! batch's code, so the last few are kept for the other keys of their batches.
 //!
-//! Few batches are read or coded at once. Each application waits in a queue of its own for that, where
-//! its requests for one batch count as one, and only the heads of those queues compete.
+//! Few batches are read or coded at once, in turns that the applications share. One application's
+//! requests for one batch count as one.
 
 use std::collections::HashMap;
-use std::num::NonZeroUsize;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use lru::LruCache;
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client, Reason};
 use tidelog_core::{Batch, Meaning, OrderProof, Pages, Position, Proof, Receipt, Slot};
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::Refusal;
+use crate::budget::{Application, Cache, Pool, Share};
 use crate::folder::{Evidence, Record};
 
-/// Coded batches that are kept.
-const KEPT: NonZeroUsize = NonZeroUsize::new(16).unwrap();
+/// The batches that are kept with their codes.
+const KEPT_BYTES: usize = 32 << 20;
 /// Those that are being made at once from the folder, and as many with the help of the log.
 const LOADING: usize = 4;
 
-struct Coded {
+pub struct Coded {
     order: OrderProof,
     batch: Batch,
     /// `None` for a thief's mended batch, from whose bytes no page proof can be made.
@@ -40,25 +39,7 @@ type Cell = OnceCell<Arc<Coded>>;
 type Download = Shared<BoxFuture<'static, Result<Arc<Coded>, Refusal>>>;
 /// Room for one batch, from before it is read until it is coded. Blocking work shares it, since that goes on
 /// when its caller hangs up.
-type Turn = Arc<[OwnedSemaphorePermit; 2]>;
-
-/// Takes a turn among an application's own requests, and then among all.
-#[derive(Clone)]
-struct Turns {
-    own: Arc<Semaphore>,
-    shared: Arc<Semaphore>,
-}
-
-impl Turns {
-    fn among(shared: Arc<Semaphore>) -> Self {
-        Self { own: Arc::new(Semaphore::new(LOADING)), shared }
-    }
-
-    async fn next(&self) -> Turn {
-        let own = self.own.clone().acquire_owned().await.expect("it stays open");
-        Arc::new([own, self.shared.clone().acquire_owned().await.expect("it stays open")])
-    }
-}
+type Turn = Arc<Share>;
 
 /// Clones share what they keep.
 #[derive(Clone)]
@@ -66,41 +47,48 @@ pub struct Receipts {
     evidence: Evidence,
     client: Client,
     chains: Chains,
-    kept: Arc<Mutex<LruCache<Slot, Arc<Coded>>>>,
-    downloads: Arc<Mutex<LruCache<Slot, Download>>>,
-    /// The batches that requests with these turns wait for.
+    application: Application,
+    kept: Arc<Mutex<Cache<Arc<Coded>>>>,
+    /// Each holds a turn, and takes itself out when it ends.
+    downloads: Arc<Mutex<HashMap<Slot, Download>>>,
+    /// The batches that this application waits for.
     wanted: Arc<Mutex<HashMap<Slot, Weak<Cell>>>>,
-    reading: Turns,
-    fetching: Turns,
+    reading: Arc<Pool>,
+    fetching: Arc<Pool>,
 }
 
 impl Receipts {
     pub fn new(evidence: Evidence, client: Client) -> Self {
-        let (chains, kept) = (client.chains(), Arc::new(Mutex::new(LruCache::new(KEPT))));
-        let [reading, fetching] = [(); 2].map(|()| Turns::among(Arc::new(Semaphore::new(LOADING))));
-        let downloads = Arc::new(Mutex::new(LruCache::new(KEPT)));
         Self {
             evidence,
+            chains: client.chains(),
             client,
-            chains,
-            kept,
-            downloads,
+            application: Application::unique(),
+            kept: Arc::new(Mutex::new(Cache::new(KEPT_BYTES))),
+            downloads: Arc::default(),
             wanted: Arc::default(),
-            reading,
-            fetching,
+            reading: Pool::new(LOADING),
+            fetching: Pool::new(LOADING),
         }
     }
 
     /// A clone whose requests do not wait behind all of this one's.
-    pub fn with_own_turns(&self) -> Self {
-        let [reading, fetching] =
-            [&self.reading, &self.fetching].map(|it| Turns::among(it.shared.clone()));
-        Self { wanted: Arc::default(), reading, fetching, ..self.clone() }
+    pub fn for_another_application(&self) -> Self {
+        Self { application: Application::unique(), wanted: Arc::default(), ..self.clone() }
     }
 
     /// With its disclosure, unless it is in the clear or its sealing is broken.
     pub async fn of(&self, record: Record) -> Result<Receipt, Refusal> {
-        let (mut receipt, cluster) = (self.cut(record).await?, self.client.cluster());
+        self.next(record, &mut None).await
+    }
+
+    /// The same for one of many keys in the log's order. The `last` one's batch is at hand for it.
+    pub async fn next(
+        &self,
+        record: Record,
+        last: &mut Option<Arc<Coded>>,
+    ) -> Result<Receipt, Refusal> {
+        let (mut receipt, cluster) = (self.cut(record, last).await?, self.client.cluster());
         if let Ok(Meaning::Sealed(account, sealed, _)) = receipt.meaning() {
             let mut opener = self.client.view_keys().opener(&cluster);
             receipt.disclosure = match opener.open(record.position, account, &sealed)? {
@@ -116,10 +104,13 @@ impl Receipts {
         Ok(receipt)
     }
 
-    async fn cut(&self, record: Record) -> Result<Receipt, Refusal> {
+    async fn cut(&self, record: Record, last: &mut Option<Arc<Coded>>) -> Result<Receipt, Refusal> {
         let position = record.position;
-        let coded = self.coded(record).await?;
-        let Coded { order, batch, pages } = &*coded;
+        let Coded { order, batch, pages } =
+            &**match last.take().filter(|it| it.order.slot == position.slot) {
+                Some(coded) => last.insert(coded),
+                None => last.insert(self.coded(record).await?),
+            };
         // Under an earlier list of parties, a sound payment would pass for a broken one.
         if order.acks.iter().any(|it| it.epoch > self.client.cluster().epoch()) {
             let why = "the gateway has yet to learn of the charter under which this key was paid";
@@ -129,8 +120,8 @@ impl Receipts {
         let pages = pages.as_ref().and_then(|it| it.prove([position.index]));
         let Some((transaction, pages)) = transaction.zip(pages) else {
             // It may hold the whole batch (rule P9), so only a few are fetched at once.
-            drop(coded);
-            let _turn = self.fetching.next().await;
+            *last = None;
+            let _turn = self.turn(&self.fetching).await;
             return Ok(self.client.receipt(position).await?);
         };
         // A slice would keep the whole batch in memory.
@@ -142,16 +133,21 @@ impl Receipts {
 
     async fn coded(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
         let slot = record.position.slot;
-        if let Some(coded) = self.kept.lock().get(&slot) {
+        if let Some(coded) = self.kept.lock().get(|it| it.order.slot == slot) {
             return Ok(coded.clone());
         }
-        let cell = self.cell(slot);
-        let load = async || {
-            let coded = self.load(record).await?;
-            self.kept.lock().put(slot, coded.clone());
-            Ok(coded)
-        };
-        cell.get_or_try_init(load).await.cloned()
+        let load = async || self.load(record).await.inspect(|it| self.keep(it));
+        self.cell(slot).get_or_try_init(load).await.cloned()
+    }
+
+    fn keep(&self, coded: &Arc<Coded>) {
+        let mut kept = self.kept.lock();
+        kept.retain(|it| it.order.slot != coded.order.slot);
+        kept.put(self.application, coded.order.header.length as usize, coded.clone());
+    }
+
+    async fn turn(&self, among: &Arc<Pool>) -> Turn {
+        Arc::new(among.take(self.application, 1).await)
     }
 
     fn cell(&self, slot: Slot) -> Arc<Cell> {
@@ -167,13 +163,12 @@ impl Receipts {
     async fn load(&self, record: Record) -> Result<Arc<Coded>, Refusal> {
         let slot = record.position.slot;
         let begun = self.downloads.lock().get(&slot).cloned();
-        // The failure of an earlier request's download may be long past.
         if let Some(download) = begun
-            && let Ok(coded) = self.finish(slot, download).await
+            && let Ok(coded) = download.await
         {
             return Ok(coded);
         }
-        let reading = self.reading.next().await;
+        let reading = self.turn(&self.reading).await;
         // Bytes that give no pages may be another batch's, which has taken the place of a lost one.
         if let (Some(order), Some(batch)) = self.read(record, reading.clone()).await?
             && let coded = self.code(order, batch, reading.clone()).await?
@@ -183,7 +178,7 @@ impl Receipts {
         }
         // A request that needs the log waits with no batch in hand, and holds up none that the folder can answer.
         drop(reading);
-        let fetching = self.fetching.next().await;
+        let fetching = self.turn(&self.fetching).await;
         let (stored, batch) = self.read(record, fetching.clone()).await?;
         let order = match stored {
             Some(order) => order,
@@ -196,19 +191,15 @@ impl Receipts {
             return Ok(coded);
         }
         let this = self.clone();
-        let task = tokio::spawn(async move {
+        let download = async move {
+            let _listed = scopeguard::guard((), |()| drop(this.downloads.lock().remove(&slot)));
             let fetched = this.chains.fetch_batch(slot).await?;
-            this.code(order, fetched.batch.unwrap_or_default(), fetching).await
-        });
-        let download = async { joined(task).await? }.boxed().shared();
-        self.downloads.lock().put(slot, download.clone());
-        self.finish(slot, download).await
-    }
-
-    async fn finish(&self, slot: Slot, download: Download) -> Result<Arc<Coded>, Refusal> {
-        let coded = download.await;
-        self.downloads.lock().pop(&slot);
-        coded
+            let coded = this.code(order, fetched.batch.unwrap_or_default(), fetching).await;
+            coded.inspect(|it| this.keep(it))
+        };
+        let begin = || joined(tokio::spawn(download)).map(Result::flatten).boxed().shared();
+        let download = self.downloads.lock().entry(slot).or_insert_with(begin).clone();
+        download.await
     }
 
     /// What the folder has of a key: its order proof with the acks of the first answer, and its batch.
@@ -258,25 +249,4 @@ async fn blocking<T: Send + 'static>(
 
 async fn joined<T>(task: JoinHandle<T>) -> Result<T, Refusal> {
     task.await.map_err(|_| Refusal::Interrupted("the gateway is stopping".into()))
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::StreamExt;
-    use futures::stream::FuturesUnordered;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn an_application_waits_for_one_turn_however_many_requests_another_has() {
-        let shared = Arc::new(Semaphore::new(LOADING));
-        let [busy, other] = [(); 2].map(|()| Turns::among(shared.clone()));
-        let mut flood: FuturesUnordered<_> = (0..20).map(|_| busy.next()).collect();
-        let mut held = Vec::from_iter(std::iter::from_fn(|| flood.next().now_or_never()?));
-        assert_eq!(held.len(), LOADING);
-        let mut turn = other.next().boxed();
-        assert!((&mut turn).now_or_never().is_none());
-        held.pop();
-        assert!(flood.next().now_or_never().is_none() && turn.now_or_never().is_some());
-    }
 }

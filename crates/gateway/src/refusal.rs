@@ -53,7 +53,8 @@ pub enum Refusal {
     #[error("{0}; check the position, and if it is a new one, try again")]
     NoReceipt(String),
     #[error(
-        "a gateway verifies up to 16,000,000 bytes; use `tidelog verify`, or statements of shorter periods"
+        "a gateway verifies a receipt of up to 16,000,000 bytes, and a statement whose verdict has up to \
+         256,000,000; use `tidelog verify`, or statements of shorter periods"
     )]
     ProofTooLarge,
     #[error("{0}; do not rely on it")]

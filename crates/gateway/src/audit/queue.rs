@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use prometheus_client::metrics::gauge::Gauge;
 use serde_json::json;
-use tidelog_listener::{Budget, Charge};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -13,6 +12,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::file::LogFile;
 use super::line::now;
 use super::room::Room;
+use crate::budget::{self, Application, Charged, Pool, Share};
 
 /// How long a request waits for its lines to be written.
 pub const PATIENCE: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ pub enum Unwritten {
 /// Lines that have room in the queue.
 pub struct Lines {
     text: Vec<u8>,
-    _room: Charge,
+    _room: Share,
 }
 
 struct Append {
@@ -54,10 +54,12 @@ struct Append {
     written: Option<oneshot::Sender<()>>,
 }
 
+impl Charged for Append {}
+
 /// The way to a task that writes the file. It ends when this is gone.
 pub struct Queue {
     appends: mpsc::UnboundedSender<Append>,
-    room: Arc<Budget>,
+    room: Arc<Pool>,
     is_failing: Gauge,
 }
 
@@ -65,20 +67,26 @@ impl Queue {
     /// `is_failing` is 1 while the `file` cannot be written. The `room` on its disk is kept up to date.
     pub fn start(file: LogFile, is_failing: Gauge, room: Option<Arc<Room>>) -> Self {
         room.iter().for_each(|it| it.update(file.measure()));
-        let (appends, queue) = mpsc::unbounded_channel();
+        let (appends, queue) = budget::channel();
         tokio::spawn(write(file, queue, is_failing.clone(), room));
-        Self { appends, room: Budget::new(QUEUED_BYTES), is_failing }
+        Self { appends, room: Pool::new(QUEUED_BYTES), is_failing }
     }
 
     /// Waits for room for `text`, but not beyond `deadline`.
-    pub async fn admit(&self, text: Vec<u8>, deadline: Instant) -> Option<Lines> {
-        let room = timeout_at(deadline, self.room.charge(text.capacity() + APPEND_BYTES)).await;
+    pub async fn admit(
+        &self,
+        owner: Application,
+        text: Vec<u8>,
+        deadline: Instant,
+    ) -> Option<Lines> {
+        let room =
+            timeout_at(deadline, self.room.take(owner, text.capacity() + APPEND_BYTES)).await;
         Some(Lines { text, _room: room.inspect_err(|_| self.report_hang()).ok()? })
     }
 
     /// The same for outcomes, which cannot be turned away.
-    pub fn force(&self, text: Vec<u8>) -> Lines {
-        Lines { _room: self.room.overdraw(text.capacity() + APPEND_BYTES), text }
+    pub fn force(&self, owner: Application, text: Vec<u8>) -> Lines {
+        Lines { _room: self.room.overdraw(owner, text.capacity() + APPEND_BYTES), text }
     }
 
     /// Queues `lines` at once. The future only waits for them, and not beyond `deadline`.
@@ -173,12 +181,13 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_file_that_hangs_keeps_only_so_many_bytes_of_abandoned_requests() {
-        let (appends, hung) = mpsc::unbounded_channel();
-        let queue =
-            Queue { appends, room: Budget::new(QUEUED_BYTES), is_failing: Gauge::default() };
+        let (appends, hung) = budget::channel();
+        let queue = Queue { appends, room: Pool::new(QUEUED_BYTES), is_failing: Gauge::default() };
         for _ in 0..20 {
             let deadline = Instant::now() + PATIENCE;
-            if let Some(lines) = queue.admit(vec![0; QUEUED_BYTES / 4], deadline).await {
+            if let Some(lines) =
+                queue.admit(Application::unique(), vec![0; QUEUED_BYTES / 4], deadline).await
+            {
                 assert!(
                     queue.append(lines, Kind::Received, deadline).await == Err(Unwritten::Late)
                 );

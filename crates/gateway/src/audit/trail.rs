@@ -19,6 +19,7 @@ use super::line::{Fate, Subject, lines};
 use super::queue::{Kind, PATIENCE, Queue, Unwritten};
 use super::room::{Promise, Room};
 use crate::Refusal;
+use crate::budget::Application;
 use crate::metrics::Metrics;
 
 /// One application's requests that can go on after it has hung up. Beyond those it gets 429.
@@ -42,6 +43,7 @@ struct Log {
 
 /// What one application may tie up.
 struct Share {
+    application: Application,
     refusals: Mutex<Allowance>,
     orphans: Arc<Budget>,
 }
@@ -82,7 +84,8 @@ impl AuditLog {
             .is_ok();
         let left = Vec::from_iter(open.borrow().attempts.values().cloned());
         left.iter().filter_map(Weak::upgrade).for_each(|it| it.abandon());
-        _ = queue.append(queue.force(Vec::new()), Kind::Received, Instant::now() + PATIENCE).await;
+        let nothing = queue.force(Application::unique(), Vec::new());
+        _ = queue.append(nothing, Kind::Received, Instant::now() + PATIENCE).await;
     }
 }
 
@@ -97,6 +100,7 @@ impl Trail {
     pub fn new(log: Option<AuditLog>, caller: Caller) -> Self {
         let new = || {
             Arc::new(Share {
+                application: Application::unique(),
                 refusals: Mutex::new(Allowance::new()),
                 orphans: Budget::new(ORPHANS),
             })
@@ -164,17 +168,18 @@ impl Attempt {
     /// Must succeed before the application is told of these `fates`, one for each subject.
     pub async fn conclude(&self, fates: impl IntoIterator<Item = Fate>) -> Result<(), Refusal> {
         let Some(subjects) = &self.0 else { return Ok(()) };
-        let (queue, deadline) = (&subjects.log().0.queue, Instant::now() + PATIENCE);
+        let ((Log { queue, .. }, share), deadline) = (subjects.log(), Instant::now() + PATIENCE);
         let valid = std::mem::take(&mut *subjects.valid.lock());
         let text = subjects.outcomes(&valid, fates);
         if text.is_empty() {
             return Ok(());
         }
         let written = if valid.is_empty() {
-            let lines = queue.admit(text, deadline).await.ok_or(Refusal::Unrecorded)?;
+            let lines =
+                queue.admit(share.application, text, deadline).await.ok_or(Refusal::Unrecorded)?;
             queue.append(lines, Kind::Refusal, deadline)
         } else {
-            queue.append(queue.force(text), Kind::Outcome, deadline)
+            queue.append(queue.force(share.application, text), Kind::Outcome, deadline)
         };
         subjects.forget();
         written.await.map_err(|_| Refusal::Unrecorded)
@@ -198,7 +203,8 @@ impl Subjects {
             let promise = room.promise(&self.trail.caller.name, 2 * text.len() as u64);
             _ = self.promise.set(promise.ok_or(Refusal::Rationed)?);
         }
-        let lines = queue.admit(text, deadline).await.ok_or(Refusal::Unrecorded)?;
+        let lines =
+            queue.admit(share.application, text, deadline).await.ok_or(Refusal::Unrecorded)?;
         let mut written = None;
         // Under that lock, so that a stop finds every attempt whose lines are queued.
         open.send_if_modified(|open| {
@@ -242,8 +248,8 @@ impl Subjects {
         if !valid.is_empty() {
             let open = self.all.iter().zip(valid).filter(|it| it.1);
             let text = lines(&self.trail.caller, open.map(|(it, _)| (it, Fate::abandoned())));
-            let queue = &self.log().0.queue;
-            drop(queue.append(queue.force(text), Kind::Outcome, Instant::now()));
+            let (Log { queue, .. }, share) = self.log();
+            drop(queue.append(queue.force(share.application, text), Kind::Outcome, Instant::now()));
             self.forget();
         }
     }

@@ -1,7 +1,7 @@
 //! What the port and the thread tell each other.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use tidelog_chain::{KeyHash, Request, Role, Tip};
@@ -26,7 +26,8 @@ pub fn wall_clock() -> Timestamp {
 pub type Reply<T> = oneshot::Sender<Result<T, Refusal>>;
 
 pub enum Message {
-    Offer(Application, Arc<Vec<Request>>, Option<Sequence>, Vetting, Reply<Offered>),
+    /// Only its caller holds the requests, so one that has given up leaves none in the queue.
+    Offer(Application, Weak<Vec<Request>>, Option<Sequence>, Vetting, Reply<Offered>),
     Status(KeyHash, Reply<Option<Known>>),
     Claim(Reply<()>),
     /// Asks for the chain to be read.

@@ -66,10 +66,11 @@ impl Handle {
     pub async fn offer(
         &self,
         application: Application,
-        requests: Arc<Vec<Request>>,
+        requests: &Arc<Vec<Request>>,
         sequence: Option<Sequence>,
         vetting: Vetting,
     ) -> Result<Offered, Refusal> {
+        let requests = Arc::downgrade(requests);
         self.call(|reply| Message::Offer(application, requests, sequence, vetting, reply)).await
     }
 

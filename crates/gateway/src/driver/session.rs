@@ -310,9 +310,9 @@ impl Session {
     fn handle(&mut self, message: Message) -> Result<(), Error> {
         self.follow_import();
         let release: Release = match message {
-            // Its application has given up, perhaps long ago, while the disk hung.
-            Message::Offer(.., reply) if reply.is_closed() => return Ok(()),
             Message::Offer(application, requests, sequence, vetting, reply) => {
+                // Its application may have given up, perhaps long ago, while the disk hung.
+                let Some(requests) = requests.upgrade() else { return Ok(()) };
                 self.follow_charters();
                 let offered = self.offer(application, &requests, sequence, vetting)?;
                 if offered.as_ref().is_ok_and(|it| it.taken == requests.len()) {
@@ -358,7 +358,7 @@ impl Session {
         }
         let (state, spare) = (self.state(), self.folder.spare_bytes());
         let load = self.load();
-        let (most, wait) = match self.queue.room(application, needed, &load) {
+        let (most, wait) = match self.queue.room(application, (requests.len(), needed), &load) {
             _ if spare < needed && self.folder.is_settling() => (0, Some(Refusal::Busy)),
             Room::ForAll => (usize::MAX, None),
             // A refusal would end a list, so that waits instead.

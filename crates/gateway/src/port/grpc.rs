@@ -7,11 +7,13 @@ use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use tidelog_core::{Position, Receipt, Slot};
+use tidelog_listener::Messages;
 use tidelog_listener::grpc::{
     SMALL_REQUEST_BYTES, decode, only_bytes, only_message, respond, respond_with,
 };
+use tidelog_verdict::is_statement;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;
 
@@ -21,7 +23,7 @@ use super::health::Health;
 use super::intake::{self, without_position};
 use super::key_state::state_of;
 use super::listener::{Permit, require};
-use super::room::{check_room, check_room_for_receipt, wait_for_room};
+use super::room::{check_room, check_room_for_receipt, wait_for_room, with_room_for_payment};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::api::gateway_server::SERVICE_NAME;
@@ -29,7 +31,7 @@ use crate::api::{self, DESCRIPTORS};
 use crate::audit::{Fate, Subject, Trail};
 use crate::driver::Sequence;
 use crate::payments::{Payments, Status};
-use crate::proofs::PROOF_BYTES;
+use crate::proofs::{Proof, START_BYTES, VERDICT_BYTES};
 use crate::rights::Right;
 
 pub fn routes(shared: Arc<Shared>) -> axum::Router {
@@ -82,6 +84,7 @@ async fn submit(
         shared.payments_of(&permit)?.clone(),
         trail,
         place,
+        permit.role().unanswered.clone(),
         sequence,
     )))
 }
@@ -130,19 +133,24 @@ async fn cancel_transaction(
 }
 
 fn transaction(payments: &Payments, permit: &Permit, status: &Status) -> Result<Response, Failed> {
-    status.receipt().map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
     let outcome = match status {
         Status::Pending => without_position(api::State::Pending, String::new()),
         Status::Saved(receipt) => intake::saved(receipt.position(), false),
         Status::Cancelled(reason, _) => intake::cancelled(*reason),
     };
-    Ok(respond_with(api::Transaction {
-        outcome: Some(api::Outcome { exposed: status.is_exposed(&payments.exposure), ..outcome }),
-        receipt: status.receipt().map(json).unwrap_or_default(),
-        time: status.time().unwrap_or_default(),
-        not_after: status.not_after().unwrap_or_default(),
-        readers: status.readers(&payments.readers),
-    }))
+    let answer = || {
+        respond_with(api::Transaction {
+            outcome: Some(api::Outcome {
+                exposed: status.is_exposed(&payments.exposure),
+                ..outcome
+            }),
+            receipt: status.receipt().map(json).unwrap_or_default(),
+            time: status.time().unwrap_or_default(),
+            not_after: status.not_after().unwrap_or_default(),
+            readers: status.readers(&payments.readers),
+        })
+    };
+    Ok(with_room_for_payment(permit, status.receipt(), answer)?)
 }
 
 fn json(receipt: &Receipt) -> String {
@@ -157,7 +165,7 @@ async fn get_receipt(
     require(&permit, Right::Read)?;
     let api::ReceiptRequest { slot, index } = only_message(permit.messages(body)).await?;
     let _turn = permit.role().begin_proof().await?;
-    let receipt = shared.proofs.receipt(Position { slot: Slot(slot), index }).await?;
+    let receipt = shared.proofs_of(&permit).receipt(Position { slot: Slot(slot), index }).await?;
     check_room_for_receipt(&permit, &receipt)?;
     Ok(respond_with(api::Receipt { json: json(&receipt) }))
 }
@@ -170,8 +178,7 @@ async fn get_statement(
     require(&permit, Right::Read)?;
     let api::StatementRequest { topic, since, until } = only_message(permit.messages(body)).await?;
     let period = time("since", &since)?..time("until", &until)?;
-    wait_for_room(&permit).await?;
-    let parts = shared.proofs.statement(topic, period, permit.role().begin_read()?).await?;
+    let parts = shared.statement(&permit, topic, period).await?;
     Ok(respond(parts.map_ok(|text| api::StatementPart { text })))
 }
 
@@ -181,11 +188,16 @@ async fn verify(
     body: Body,
 ) -> Result<Response, Failed> {
     require(&permit, Right::Read)?;
-    let api::VerifyRequest { proof, sealed } =
-        decode(only_bytes(permit.messages(body), PROOF_BYTES).await?)?;
+    let messages = Messages::new(body, permit.role().proof_bodies.clone(), "verdicts".into());
+    let api::VerifyRequest { proof, sealed } = decode(only_bytes(messages, VERDICT_BYTES).await?)?;
+    let proof = match is_statement(&proof[..proof.len().min(START_BYTES)]) {
+        true => Proof::Statement(stream::iter([Ok(proof)]).boxed()),
+        false => Proof::receipt(proof)?,
+    };
     let turn = permit.role().begin_proof().await?;
     wait_for_room(&permit).await?;
-    let verdict = shared.proofs.verify(proof, sealed, turn).await?;
+    let verdict =
+        shared.proofs_of(&permit).verify(proof, sealed, &permit.role().verdicts, turn).await?;
     Ok(respond_with(api::Verdict { json_lines: verdict.lines }))
 }
 

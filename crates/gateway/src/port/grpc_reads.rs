@@ -9,18 +9,16 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::Response;
 use bytes::Bytes;
-use futures::stream;
 use tidelog_client::Select;
 use tidelog_core::{Slot, Timestamp};
 use tidelog_listener::Charge;
 use tidelog_listener::grpc::{encode, only_message, respond_encoded};
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::failed::Failed;
 use super::listener::{Permit, require};
 use super::shared::Shared;
+use crate::budget::Outlet;
 use crate::reads::{self, Cursor, PAUSE_AFTER, Page, Start, Wanted};
 use crate::rights::Right;
 use crate::{Refusal, api};
@@ -70,10 +68,9 @@ pub async fn read(
         payer: (!payer.is_empty()).then_some(payer),
         discarded: discarded.map(Slot),
     };
-    let wanted = shared.reads.locate(wanted, start).await?;
-    // An application that stops reading then holds up no connection but this read's own.
-    let mut cursor = shared.reads.open(&shared.reads.client.separate(), wanted, from_index)?;
-    shared.reads.compare(&mut cursor, &tail).await?;
+    let reads = shared.reads_of(&permit);
+    let mut cursor = reads.open(reads.locate(wanted, start).await?, from_index)?;
+    reads.compare(&mut cursor, &tail).await?;
     let remaining = if limit == 0 { u64::MAX } else { limit };
     let read = Read {
         cursor,
@@ -87,17 +84,8 @@ pub async fn read(
         permit,
         _place,
     };
-    // A stream is not polled while its application is slow, so only a task can notice that. It ends with the stream.
-    let (sender, pages) = mpsc::channel(1);
-    let task = JoinSet::from_iter([read.run(sender)]);
-    Ok(respond_encoded(stream::unfold((pages, task), async |(mut pages, task)| {
-        // The connection charges a page from here on.
-        let page = pages.recv().await?.map(|(page, _charge)| page);
-        Some((page, (pages, task)))
-    })))
+    Ok(respond_encoded(Outlet::stream(|pages| read.send_all(pages))))
 }
-
-type Pages = mpsc::Sender<Result<(Bytes, Charge), Refusal>>;
 
 struct Read {
     cursor: Cursor,
@@ -116,16 +104,10 @@ struct Read {
 }
 
 impl Read {
-    async fn run(mut self, pages: Pages) {
-        if let Err(refusal) = self.send_all(&pages).await {
-            drop(pages.send(Err(refusal)).await);
-        }
-    }
-
-    async fn send_all(&mut self, pages: &Pages) -> Result<(), Refusal> {
+    async fn send_all(mut self, pages: Outlet) -> Result<(), Refusal> {
         let answers = self.permit.answers().clone();
         while self.wants_more() && !self.end.is_some_and(|end| self.cursor.has_reached(end)) {
-            drop(self.wait_for_application(pages.reserve()).await);
+            self.wait_for_application(pages.ready()).await;
             drop(self.wait_for_application(answers.charge(0)).await);
             if self.cursor.advance().await? {
                 self.encode_all()?;
@@ -135,9 +117,9 @@ impl Read {
                 break;
             }
             while let Some(page) = self.unsent.pop_front() {
-                drop(self.wait_for_application(pages.reserve()).await);
+                self.wait_for_application(pages.ready()).await;
                 self.cursor.check_delivered()?;
-                drop(pages.send(Ok(page)).await);
+                pages.send(page).await;
             }
         }
         self.cursor.conclude().await

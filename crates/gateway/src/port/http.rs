@@ -9,24 +9,28 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
+use futures::StreamExt;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidelog_core::{MAX_TRANSACTION_BYTES, Position, Receipt, Slot, Timestamp};
-use tidelog_listener::{Charge, problem_with};
+use tidelog_listener::problem_with;
+use tidelog_verdict::is_statement;
 use tokio::time::timeout;
 
 use super::http_reads;
 use super::key_state::{ANSWER_WAIT, state_of};
 use super::listener::{Permit, require};
 use super::parameters::Parameters;
-use super::room::{check_room, check_room_for_receipt, receive, wait_for_room};
+use super::room::{
+    check_room, check_room_for_receipt, parts, peek, receive, wait_for_room, with_room_for_payment,
+};
 use super::shared::Shared;
 use crate::Refusal;
 use crate::audit::{Fate, Subject, Trail};
 use crate::key_header::idempotency_key;
 use crate::payments::{Payments, Reason, SharedProof, Status, Wait};
-use crate::proofs::{PROOF_BYTES, Verdict};
+use crate::proofs::{Proof, RECEIPT_BYTES, START_BYTES, Verdict};
 use crate::rights::Right;
 
 const JSON_LINES: &str = "application/x-ndjson";
@@ -84,16 +88,15 @@ struct Transaction<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    fn new(payments: &Payments, permit: &Permit, status: &'a Status) -> Result<Self, Refusal> {
+    fn new(payments: &Payments, status: &'a Status) -> Self {
         let (state, position, reason) = match status {
             Status::Pending => ("pending", None, None),
             Status::Saved(receipt) => ("saved", Some(receipt.position()), None),
             Status::Cancelled(reason, _) => ("cancelled", None, Some(*reason)),
         };
         let (time, not_after, receipt) = (status.time(), status.not_after(), status.receipt());
-        receipt.map_or(Ok(()), |it| check_room_for_receipt(permit, it))?;
         let readers = status.readers(&payments.readers);
-        Ok(Self { state: Some(state), position, reason, time, not_after, readers, receipt })
+        Self { state: Some(state), position, reason, time, not_after, readers, receipt }
     }
 }
 
@@ -105,7 +108,8 @@ async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refusal> {
-    let (data, room) = receive_if_allowed(&permit, Right::Pay, body, MAX_TRANSACTION_BYTES).await?;
+    let body = parts(if_allowed(&permit, Right::Pay, body).await?);
+    let (data, room) = receive(body, MAX_TRANSACTION_BYTES, &permit.role().bodies).await?;
     let payments = shared.payments_of(&permit)?;
     let key = idempotency_key(&headers, |text| payments.is_earlier_key(text))?;
     let attempt = trail.attempt(trail.subject(|| Subject::payment(&key, &data)));
@@ -121,38 +125,39 @@ async fn submit(
     let pay = async {
         attempt.receive([true]).await?;
         let proof = SharedProof::default();
-        let accepted = payments.accept(vec![draft], Wait::Briefly, None, &proof).await?;
+        let mut accepted = payments.accept(vec![draft], Wait::Briefly, None, &proof).await?;
+        payments.compare(std::slice::from_mut(&mut accepted)).await;
         drop(room);
         let outcome = payments.outcomes(accepted).await?.remove(0).map_err(|refusal| *refusal)?;
         let status = payments.status_after(&key, outcome).await?;
-        // It has its outcome, so the refusal must not say that nothing was done.
-        let answer = Transaction::new(payments, &permit, &status).map_err(|_| Refusal::Timeout)?;
-        let answer = match status {
+        let reason = match status {
             Status::Pending => return Err(Refusal::Timeout),
-            Status::Saved(_) => Json(Transaction { state: None, ..answer }).into_response(),
-            Status::Cancelled(reason, _) => {
-                let Value::Object(members) = json!(answer) else { unreachable!("it has fields") };
-                problem_with(StatusCode::GONE, reason.detail(), members)
-            }
+            Status::Saved(_) => None,
+            Status::Cancelled(reason, _) => Some(reason),
         };
+        let answer = with_room_for_payment(&permit, status.receipt(), || {
+            let answer = Transaction::new(payments, &status);
+            let Some(reason) = reason else {
+                return Json(Transaction { state: None, ..answer }).into_response();
+            };
+            let Value::Object(members) = json!(answer) else { unreachable!("it has fields") };
+            problem_with(StatusCode::GONE, reason.detail(), members)
+        });
+        // It has its outcome, so the refusal must not say that nothing was done.
+        let answer = answer.map_err(|_| Refusal::Timeout)?;
         Ok((Extension(Fate::of_status(&status)), exposure(payments, &status), answer))
     };
     let answer = timeout(ANSWER_WAIT, pay).await.unwrap_or(Err(Refusal::Timeout));
     Ok((Extension(attempt), about(&key, answer)).into_response())
 }
 
-async fn receive_if_allowed(
-    permit: &Permit,
-    right: Right,
-    body: Body,
-    limit: usize,
-) -> Result<(Vec<u8>, Charge), Refusal> {
+async fn if_allowed(permit: &Permit, right: Right, body: Body) -> Result<Body, Refusal> {
     if let Err(refusal) = require(permit, right) {
         // A client that is still sending would see a broken connection, and not the refusal.
         let _ = permit.messages(body).discard().await;
         return Err(refusal);
     }
-    receive(body, limit, &permit.role().bodies).await
+    Ok(body)
 }
 
 /// The deadline of the payment that has these `headers`, if it has one.
@@ -227,7 +232,8 @@ async fn transaction(
         let payments = shared.payments_of(permit)?;
         let status = state_of(payments, key, attempt.as_ref()).await?;
         let fate = attempt.as_ref().map(|_| Extension(Fate::of_status(&status)));
-        let body = Json(Transaction::new(payments, permit, &status)?);
+        let body = || Json(Transaction::new(payments, &status)).into_response();
+        let body = with_room_for_payment(permit, status.receipt(), body)?;
         Ok((fate, exposure(payments, &status), body).into_response())
     };
     let answer = about(key, answer.await);
@@ -247,7 +253,7 @@ async fn receipt(
     require(&permit, Right::Read)?;
     let Path((slot, index)) = position.map_err(|error| Refusal::Invalid(error.body_text()))?;
     let _turn = permit.role().begin_proof().await?;
-    let receipt = shared.proofs.receipt(Position { slot: Slot(slot), index }).await?;
+    let receipt = shared.proofs_of(&permit).receipt(Position { slot: Slot(slot), index }).await?;
     check_room_for_receipt(&permit, &receipt).map(|()| Json(receipt))
 }
 
@@ -263,8 +269,7 @@ async fn statement(
     else {
         return Err(Refusal::Invalid("a statement needs `topic`, `since` and `until`".into()));
     };
-    wait_for_room(&permit).await?;
-    let parts = shared.proofs.statement(topic, since..until, permit.role().begin_read()?).await?;
+    let parts = shared.statement(&permit, topic, since..until).await?;
     Ok(([(header::CONTENT_TYPE, JSON_LINES)], Body::from_stream(parts)))
 }
 
@@ -274,20 +279,27 @@ async fn verify(
     RawQuery(query): RawQuery,
     body: Body,
 ) -> Result<impl IntoResponse, Refusal> {
-    // One that is only a little too large is read to its end, so that any sender sees the refusal.
-    if body.size_hint().lower() > 2 * PROOF_BYTES as u64 {
-        return Err(Refusal::ProofTooLarge);
-    }
-    let (proof, room) = receive_if_allowed(&permit, Right::Read, body, PROOF_BYTES).await?;
-    if proof.len() > PROOF_BYTES {
-        return Err(Refusal::ProofTooLarge);
-    }
+    let announced = body.size_hint().lower();
+    let body = parts(if_allowed(&permit, Right::Read, body).await?);
+    let (start, body) = peek(body, START_BYTES).await?;
+    let (proof, room) = if is_statement(&start[..start.len().min(START_BYTES)]) {
+        (Proof::Statement(body.boxed()), None)
+    } else {
+        // One that is only a little too large is read to its end, so that any sender sees that.
+        if announced > 2 * RECEIPT_BYTES as u64 {
+            return Err(Refusal::ProofTooLarge);
+        }
+        let (receipt, room) = receive(body, RECEIPT_BYTES, &permit.role().proof_bodies).await?;
+        (Proof::receipt(receipt.into())?, Some(room))
+    };
     // Off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
     let may_stay_sealed = Parameters::new(query, &["sealed"])?.one("sealed")?.unwrap_or(false);
     let turn = permit.role().begin_proof().await?;
     wait_for_room(&permit).await?;
-    let Verdict { lines, is_of_statement } =
-        shared.proofs.verify(proof.into(), may_stay_sealed, (room, turn)).await?;
+    let Verdict { lines, is_of_statement } = shared
+        .proofs_of(&permit)
+        .verify(proof, may_stay_sealed, &permit.role().verdicts, (room, turn))
+        .await?;
     let media_type = if is_of_statement { JSON_LINES } else { "application/json" };
     Ok(([(header::CONTENT_TYPE, media_type)], lines))
 }

@@ -116,12 +116,13 @@ pub async fn read(
         Wanted { select, payer: query.one("payer")?, discarded: query.one("discarded")?.map(Slot) };
     wait_for_room(&permit).await?;
     let _place = permit.role().begin_read()?;
-    let wanted = shared.reads.locate(wanted, start).await?;
-    shared.reads.update_prefix(&wanted, limit).await;
+    let reads = shared.reads_of(&permit);
+    let wanted = reads.locate(wanted, start).await?;
+    reads.update_prefix(&wanted, limit).await;
     // It is kept also if the read fails or the application hangs up, or no retry would get further.
-    let cursor = shared.reads.resume(wanted, limit)?;
-    let mut cursor = scopeguard::guard(cursor, |it| shared.reads.keep(it));
-    shared.reads.compare(&mut cursor, &query.one::<String>("tail")?.unwrap_or_default()).await?;
+    let cursor = reads.resume(wanted, limit)?;
+    let mut cursor = scopeguard::guard(cursor, |it| reads.keep(it));
+    reads.compare(&mut cursor, &query.one::<String>("tail")?.unwrap_or_default()).await?;
     let Page { entries, unreadable, next, retrieved, current, discarded, tail } = loop {
         cursor.fill(limit, must_be_current, wait_until).await?;
         if cursor.is_crowded() { check_room(&permit) } else { wait_for_room(&permit).await }?;
@@ -129,7 +130,7 @@ pub async fn read(
             break page;
         }
     };
-    let no_view_keys = !unreadable.is_empty() && shared.reads.client.view_keys().is_shut_out();
+    let no_view_keys = !unreadable.is_empty() && reads.client().view_keys().is_shut_out();
     shared.metrics.entries_read.inc_by(entries.len() as u64);
     let entries = reads::with_times(&entries).map(|(entry, time)| {
         let (payer, key) = reads::payer_and_key(entry).unzip();

@@ -13,24 +13,27 @@ use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use tidelog_chain::ContentHash;
 use tidelog_core::{Position, Timestamp};
 use tidelog_listener::{Budget, Charge, Messages};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::Refusal;
 use crate::api::{self, State};
 use crate::audit::{Attempt, Fate, Subject, Trail};
+use crate::budget::{self, Charged};
 use crate::driver::Sequence;
 use crate::payments::{Accepted, Outcome, Payments, Reason, Reply, SharedProof, Wait};
 use crate::request::{self, Draft, REQUEST_BYTES, REQUEST_PAYMENTS};
 
 /// The payments of one stream that can wait for their answers. That is two seconds of the smallest
 /// usual payments on a link of 1 Gbps.
-const UNANSWERED: u32 = 500_000;
+const UNANSWERED: usize = 500_000;
 /// A group ends with the request that takes it to this many requests or bytes, or to [`REQUEST_PAYMENTS`].
 const GATHERED: usize = 1024;
 const GATHERED_BYTES: usize = 1 << 20;
 /// A payment counts as at least so many of those, since a tiny one grows when it is checked.
 const LEAST_PAYMENT_BYTES: usize = 64;
+/// A request that waits is charged at least this, for what it takes beside its payments.
+const LEAST_REQUEST_BYTES: usize = 1024;
 /// The bytes with an audit log. A group then waits for a sync, so its size sets the stream's rate
 /// on a slow disk (journal/decisions/gateway/an-audit-log.md).
 const AUDITED_BYTES: usize = 4 << 20;
@@ -79,8 +82,11 @@ struct Group {
     requests: Vec<Vec<Checked>>,
     attempt: Attempt,
     accepted: Vec<Accepted>,
-    room: OwnedSemaphorePermit,
+    /// Among the unanswered payments of its stream, and of its application.
+    room: [Charge; 2],
 }
+
+impl Charged for Group {}
 
 /// The responses to the requests in `body`. The stream keeps its `place` among the open ones until the last.
 pub fn respond_to(
@@ -88,23 +94,24 @@ pub fn respond_to(
     payments: Payments,
     trail: Trail,
     place: Charge,
+    unanswered: Arc<Budget>,
     sequence: Option<Sequence>,
 ) -> impl Stream<Item = Result<api::SubmitResponse, Refusal>> {
-    // Each group in it holds room for its payments.
-    let (groups, mut waiting) = mpsc::unbounded_channel();
+    let (groups, mut waiting) = budget::channel();
     let (taker, takers_trail) = (payments.clone(), trail.clone());
     let place = Arc::new(place);
     let takers_place = place.clone();
     let task = tokio::spawn(async move {
         let _held = takers_place;
-        let (sender, requests) = mpsc::channel(GATHERED);
+        let (sender, requests) = budget::channel();
         // What has arrived before a bad request is still paid.
         let bytes = if takers_trail.is_recorded() { AUDITED_BYTES } else { GATHERED_BYTES };
         let is_in_order = sequence.is_some();
         let drafter =
             Drafter { payments: &taker, trail: &takers_trail, is_in_order, has_refused: false };
         let received = async { Ok(receive(body, drafter, 2 * bytes, sender).await) };
-        let taken = take(&taker, &takers_trail, sequence.as_ref(), bytes, requests, &groups);
+        let taken =
+            take(&taker, &takers_trail, sequence.as_ref(), (bytes, &unanswered), requests, &groups);
         let hang_up = async {
             groups.closed().await;
             if takers_trail.is_recorded() {
@@ -156,7 +163,7 @@ async fn receive(
     body: Body,
     mut drafter: Drafter<'_>,
     bytes: usize,
-    requests: mpsc::Sender<Request>,
+    requests: mpsc::UnboundedSender<Request>,
 ) -> Result<(), Refusal> {
     // It is `unpaid` that bounds the messages, since that makes the stream wait and refuses nothing.
     let mut messages = Messages::new(body, Budget::new(usize::MAX), "applications".into());
@@ -165,8 +172,8 @@ async fn receive(
         drop(unpaid.charge(0).await);
         let Some(message) = messages.next(REQUEST_BYTES).await? else { return Ok(()) };
         let request = drafter.draft_all(message)?;
-        let charge = unpaid.overdraw(request.bytes);
-        let _ = requests.send((request, charge)).await;
+        let charge = unpaid.overdraw(request.bytes.max(LEAST_REQUEST_BYTES));
+        let _ = requests.send((request, charge));
     }
 }
 
@@ -175,11 +182,11 @@ async fn take(
     payments: &Payments,
     trail: &Trail,
     sequence: Option<&Sequence>,
-    most_bytes: usize,
-    mut waiting: mpsc::Receiver<Request>,
+    (most_bytes, unanswered): (usize, &Arc<Budget>),
+    mut waiting: mpsc::UnboundedReceiver<Request>,
     groups: &mpsc::UnboundedSender<Result<Group, Refusal>>,
 ) -> Result<(), Break> {
-    let room = Arc::new(Semaphore::new(UNANSWERED as usize));
+    let room = Budget::new(UNANSWERED);
     while let Some(first) = waiting.recv().await.filter(|_| !groups.is_closed()) {
         let (mut next, mut requests, mut count, mut charges) = (Some(first), vec![], 0, vec![]);
         let (began, mut bytes) = (Instant::now(), 0);
@@ -196,18 +203,19 @@ async fn take(
         attempt.receive(requests.iter().flat_map(|it| &it.payments).map(Result::is_ok)).await?;
         let mut drafts = requests.iter_mut().flat_map(|it| std::mem::take(&mut it.drafts));
         let accept = async {
-            let room = room.clone().acquire_many_owned(count as u32).await;
+            let room = [room.charge(count).await, unanswered.charge(count).await];
             let (mut accepted, proof) = (Vec::new(), SharedProof::default());
             for left in (1..=count).rev().step_by(OFFERED) {
                 let mut part = Vec::with_capacity(left.min(OFFERED));
                 part.extend(drafts.by_ref().take(OFFERED));
                 accepted.push(payments.accept(part, Wait::ForRoom, sequence, &proof).await?);
             }
-            Ok::<_, Refusal>((room.expect("it stays open"), accepted))
+            Ok::<_, Refusal>((room, accepted))
         };
-        let (room, accepted) =
+        let (room, mut accepted) =
             timeout(LONGEST_HOLD, accept).await.map_err(|_| held(payments))??;
         drop(drafts);
+        payments.compare(&mut accepted).await;
         let requests = requests.into_iter().map(|request| request.payments).collect();
         let _ = groups.send(Ok(Group { requests, attempt, accepted, room }));
         drop(charges);

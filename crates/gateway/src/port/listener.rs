@@ -12,6 +12,7 @@ use axum::middleware::{from_fn_with_state, map_request};
 use axum::response::Response;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use tidelog_core::Cluster;
 use tidelog_listener::{Access, AccessList, connection_limit, grpc};
 use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
@@ -25,8 +26,12 @@ use crate::{Error, Refusal};
 /// A new connection can be pushed out by others until its first request is read, so with fewer a flood
 /// would leave it too little time.
 const CONNECTIONS: usize = 8192;
-/// For the folder's files, and for the connections to validators.
+/// For the folder's files, for paying, and for the three sources that a read can ask in its turn.
 const OWN_DESCRIPTORS: usize = 768;
+/// Beside those: the connections for paying, for probes and for handovers, and at a mirror one for
+/// each set of the readers'.
+const VALIDATOR_DESCRIPTORS: usize = 3;
+const MIRROR_DESCRIPTORS: usize = 16;
 
 /// Every request but a probe has one among its extensions.
 pub type Permit = tidelog_listener::Permit<Rights>;
@@ -43,8 +48,12 @@ pub struct Listener {
 
 impl Listener {
     /// Opens the port with the `access` that was loaded from `listen`. This needs a tokio runtime.
-    pub fn bind(listen: Listen, access: Access<Rights>) -> Result<Self, Error> {
-        let access = AccessList::new(access, connection_limit(OWN_DESCRIPTORS, CONNECTIONS)?)?;
+    pub fn bind(listen: Listen, access: Access<Rights>, cluster: &Cluster) -> Result<Self, Error> {
+        let mirrors = cluster.present_mirrors();
+        let reserved = OWN_DESCRIPTORS
+            + cluster.thresholds().n * VALIDATOR_DESCRIPTORS
+            + mirrors.iter().map(|it| MIRROR_DESCRIPTORS + it.shards.len()).sum::<usize>();
+        let access = AccessList::new(access, connection_limit(reserved, CONNECTIONS)?)?;
         Ok(Self {
             socket: tidelog_listener::Listener::open(listen.address, access.clone())?,
             reloader: Reloader { listen: Arc::new(listen), access, refused: Gauge::default() },

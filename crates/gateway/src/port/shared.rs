@@ -2,23 +2,27 @@
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
+use std::ops::Range;
 use std::time::Duration;
 
-use futures::StreamExt;
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client, Error, Right};
-use tidelog_core::{Digest, ValidatorId};
+use tidelog_core::{Digest, Signers, Timestamp, ValidatorId};
 use tokio::time::{sleep, timeout};
 
 use super::listener::Permit;
+use super::room::wait_for_room;
 use crate::Refusal;
 use crate::audit::AuditLog;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
 use crate::proofs::Proofs;
 use crate::reads::Reads;
+use crate::statements::{Budgets, statement};
 
 /// How long a probe waits for the cluster to order something.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +37,8 @@ pub struct Shared {
     /// Why it has no `payments` yet, if it is meant to pay.
     pub awaited: Option<Box<dyn Fn() -> Refusal + Send + Sync>>,
     pub reads: Reads,
-    pub proofs: Proofs,
+    /// Those that must attest to a statement, unless they are the listed mirrors.
+    signers: Option<Signers>,
     pub metrics: Metrics,
     pub audit_log: Option<AuditLog>,
     /// For probes, which no reader must hold up.
@@ -50,7 +55,7 @@ impl Shared {
     /// Without `payments` the gateway only reads.
     pub fn new(
         payments: Option<Payments>,
-        proofs: Proofs,
+        signers: Option<Signers>,
         audit_log: Option<AuditLog>,
         client: Client,
         metrics: Metrics,
@@ -58,8 +63,8 @@ impl Shared {
         Self {
             payments,
             awaited: None,
-            reads: Reads::new(client.separate()),
-            proofs,
+            reads: Reads::new(client.clone()),
+            signers,
             metrics,
             audit_log,
             chains: client.chains(),
@@ -78,6 +83,29 @@ impl Shared {
     pub fn payments_of<'a>(&self, permit: &'a Permit) -> Result<&'a Payments, Refusal> {
         let all = self.payments()?;
         Ok(permit.role().payments.get_or_init(|| all.for_another_application()))
+    }
+
+    /// Likewise its reads.
+    pub fn reads_of<'a>(&self, permit: &'a Permit) -> &'a Reads {
+        permit.role().reads.get_or_init(|| self.reads.for_another_application())
+    }
+
+    /// The parts of a statement for it.
+    pub async fn statement(
+        &self,
+        permit: &Permit,
+        topic: String,
+        period: Range<Timestamp>,
+    ) -> Result<impl Stream<Item = Result<Bytes, Refusal>> + use<>, Refusal> {
+        wait_for_room(permit).await?;
+        let (_place, making) = (permit.role().begin_read()?, permit.role().statements.clone());
+        let budgets = Budgets { _place, making, answers: permit.answers().clone() };
+        statement(&self.reads_of(permit).upstream, topic, period, budgets).await
+    }
+
+    /// Its receipts and verdicts.
+    pub fn proofs_of(&self, permit: &Permit) -> Proofs {
+        Proofs { upstream: self.reads_of(permit).upstream.clone(), signers: self.signers.clone() }
     }
 
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.

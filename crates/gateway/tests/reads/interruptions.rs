@@ -164,7 +164,6 @@ async fn retries_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn grpc_calls_that_each_get_through_a_part_of_a_tail_finish_comparing_it() {
     let (next, tail, client) = long_tail().await;
     let mut grpc = GatewayClient::connect(serve(&client).await).await.unwrap();
@@ -175,5 +174,5 @@ async fn grpc_calls_that_each_get_through_a_part_of_a_tail_finish_comparing_it()
             return;
         }
     }
-    panic!("known issue: each call begins anew");
+    panic!("each call begins anew");
 }

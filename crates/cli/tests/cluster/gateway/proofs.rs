@@ -110,12 +110,12 @@ async fn an_application_with_all_the_reads_that_it_may_have_holds_up_no_other() 
 }
 
 #[test]
-fn a_huge_proof_is_refused_before_it_is_sent() {
+fn a_huge_proof_that_is_no_statement_is_refused_after_its_first_bytes() {
     let cluster = Cluster::created(4);
     let (_gateway, app) = start_with(&cluster, 0, &[]);
     let mut socket = TcpStream::connect(app.address.trim_start_matches("http://")).unwrap();
     let head = "Host: localhost\r\nContent-Length: 1000000000";
-    write!(socket, "POST /v1/verify HTTP/1.1\r\n{head}\r\n\r\n").unwrap();
+    write!(socket, "POST /v1/verify HTTP/1.1\r\n{head}\r\n\r\n{}", "x".repeat(64)).unwrap();
     let status = BufReader::new(socket).lines().next().unwrap().unwrap();
     assert!(status.starts_with("HTTP/1.1 413"), "{status}");
 }
