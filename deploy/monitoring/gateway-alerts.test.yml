@@ -28,6 +28,7 @@ tests:
       - { series: 'tidelog_gateway_cut_off{instance="replaced"}', values: 1x30 }
       - { series: 'tidelog_gateway_waiting_for_signers{instance="waiting"}', values: 1x30 }
       - { series: 'tidelog_gateway_unattested_reads_total{instance="unattested"}', values: 0+5x30 }
+      - { series: 'tidelog_gateway_cannot_read{instance="blind"}', values: 1x30 }
       - { series: 'tidelog_gateway_reading_whole_batches{instance="whole"}', values: 1x30 }
       - { series: 'tidelog_gateway_faulty_mirrors{instance="misled"}', values: 1x30 }
       - { series: 'tidelog_gateway_dissenting_signers{instance="misled"}', values: 0x30 }
@@ -63,6 +64,7 @@ tests:
           - { labels: '{alertname="GatewayCutOff", instance="replaced"}', value: 1 }
           - { labels: '{alertname="GatewayLacksAttestations", instance="waiting"}', value: 1 }
           - { labels: '{alertname="GatewayLacksAttestations", instance="unattested"}', value: 1 }
+          - { labels: '{alertname="GatewayCannotRead", instance="blind"}', value: 1 }
           - { labels: '{alertname="GatewayReadsWholeBatches", instance="whole"}', value: 1 }
           - { labels: '{alertname="GatewayMirrorLies", instance="misled"}', value: 1 }
           - { labels: '{alertname="GatewayPayerLies", instance="cheated"}', value: 1 }

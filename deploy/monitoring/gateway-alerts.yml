@@ -73,6 +73,15 @@ groups:
           description: Its log and the errors of its reads name the mirrors. See that they run, keep up, and let this gateway read.
           runbook: docs/runbooks/mirrors.md#gatewaylacksattestations
 
+      - alert: GatewayCannotRead
+        expr: tidelog_gateway_cannot_read == 1
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "No node serves the log to {{ $labels.instance }}, so its applications see no payments"
+          description: The errors of its reads name the nodes. See that they run, and that its firewall, its --ca folder and their access lists let it read.
+          runbook: docs/runbooks/gateway.md#gatewaycannotread
+
       - alert: GatewayReadsWholeBatches
         expr: tidelog_gateway_reading_whole_batches == 1
         for: 3m

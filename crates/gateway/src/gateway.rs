@@ -109,6 +109,7 @@ impl Gateway {
     /// it cannot know its account, so all that concerns payments gets 503 with the device's trouble.
     pub fn standing_in_for(mut self, device: &Device) -> Self {
         let health = device.health();
+        self.shared.metrics.show_that_it_cannot_pay();
         self.shared.awaited = Some(Box::new(move || {
             let why = health.borrow().clone().err().map(|it| it.to_string());
             Refusal::Device(why.unwrap_or("the gateway is starting".into()))

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use prometheus_client::encoding::prometheus_text;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -9,10 +10,12 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+const CAN_PAY: &str = "1 while it would take and pay a new payment";
+
 /// Clones share their values.
 #[derive(Clone)]
 pub struct Metrics {
-    registry: Arc<Registry>,
+    registry: Arc<Mutex<Registry>>,
     pub accepted: Counter,
     pub recognised: Counter,
     pub conflicts: Counter,
@@ -26,6 +29,7 @@ pub struct Metrics {
     pub entries_read: Counter,
     pub halts: Counter,
     pub failed_logins: Counter,
+    pub cannot_read: Gauge,
     pub audit_log_failing: Gauge,
     pub audit_log_rationed: Gauge,
     pub answer_seconds: Histogram,
@@ -91,6 +95,9 @@ impl Metrics {
         let entries_read = counter("entries_read", "Verified entries sent to applications");
         let halts = counter("halts", "How often its disk has begun to fail");
         let failed_logins = counter("failed_logins", "Requests that have had no known credential");
+        let cannot_read = Gauge::default();
+        let help = "1 while it is meant to read, and no node serves it the log";
+        registry.register("cannot_read", help, cannot_read.clone());
         let audit_log_failing = Gauge::default();
         let help = "1 while it cannot write its audit log";
         registry.register("audit_log_failing", help, audit_log_failing.clone());
@@ -104,7 +111,7 @@ impl Metrics {
         let gauges =
             if pays { Gauges::new(&mut registry) } else { Gauges::new(&mut Registry::default()) };
         Self {
-            registry: Arc::new(registry),
+            registry: Arc::new(Mutex::new(registry)),
             accepted: payments("accepted"),
             recognised: payments("recognised"),
             conflicts: payments("conflict"),
@@ -118,6 +125,7 @@ impl Metrics {
             entries_read,
             halts,
             failed_logins,
+            cannot_read,
             audit_log_failing,
             audit_log_rationed,
             answer_seconds,
@@ -125,9 +133,14 @@ impl Metrics {
         }
     }
 
+    /// For a gateway that is meant to pay, and so far only reads.
+    pub fn show_that_it_cannot_pay(&self) {
+        self.registry.lock().register("can_pay", CAN_PAY, Gauge::<i64>::default());
+    }
+
     pub fn render(&self) -> String {
         let mut text = String::new();
-        prometheus_text::encode(&mut text, &self.registry).expect("a string has room");
+        prometheus_text::encode(&mut text, &self.registry.lock()).expect("a string has room");
         text
     }
 }
@@ -140,7 +153,7 @@ impl Gauges {
             gauge
         };
         Self {
-            can_pay: gauge("can_pay", "1 while it would take and pay a new payment"),
+            can_pay: gauge("can_pay", CAN_PAY),
             longest_wait_seconds: gauge(
                 "longest_wait_seconds",
                 "For how long its oldest payment has been pending",

@@ -126,6 +126,15 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Near liars passed a gateway among themselves](near-liars-passed-a-chain-around.md)
 - [No alert fired while a nearly full audit disk refused every list](small-line-ended-the-audit-alarm.md)
 - [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)
+- [Followers took all of a gateway's descriptors, and stopped its payments](followers-took-the-descriptors.md)
+- [Some applications' followers shut another application's reads out](followers-took-the-requests-at-nodes.md)
+- [Statements that nobody took cost a gateway gigabytes](untaken-statements-took-gigabytes.md)
+- [One application's large payments crowded another application out](large-payments-crowded-out-small-ones.md)
+- [While the folder hung, every attempt stayed in memory](a-hung-folder-kept-every-attempt.md)
+- [A large retry with a fresh deadline was never answered](large-retries-were-never-answered.md)
+- [A gateway refused to verify the statement that it had made](a-days-statement-was-too-large-to-verify.md)
+- [A gRPC read with a short deadline never got through its tail](grpc-compared-each-tail-anew.md)
+- [No alert fired for a gateway that started without its HSM, or reached no mirror](no-alert-without-the-hsm-or-the-mirrors.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
 - [One application's retries filled the audit log's disk, and stopped the others](retries-filled-the-audit-disk.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)

@@ -28,6 +28,7 @@ How an application's payment counts once, and how its gateway gets it ordered qu
 **Applications**
 
 - [Each application has a credential and rights](applications-of-a-gateway.md), and [a share of each queue](sharing-a-gateway.md). [A line of the audit log](an-audit-log.md) is synced before a payment is taken.
+- [Whatever an application makes the gateway hold is charged to it](charging-each-credential.md), and reads take turns at the nodes.
 - A gateway [serves receipts, statements and verdicts](an-application-needs-only-its-gateway.md), so an application needs no other program.
 
 **Costs**

@@ -77,6 +77,12 @@ impl Pool {
         _ = self.has_waiters.subscribe().wait_for(|it| *it).await.is_ok();
     }
 
+    /// Whether anybody has held or asked for a share since the call that has left its `mark`.
+    pub fn was_used_since(&self, mark: &mut u64) -> bool {
+        let state = self.state.lock();
+        std::mem::replace(mark, state.next_ticket) != state.next_ticket || state.used > 0
+    }
+
     fn share(
         self: &Arc<Self>,
         state: &mut State,

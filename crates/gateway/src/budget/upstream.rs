@@ -78,6 +78,11 @@ impl Upstream {
         }
     }
 
+    /// Whether any application has been reading since the call that has left its `mark`.
+    pub fn was_used_since(&self, mark: &mut u64) -> bool {
+        self.all.turns.was_used_since(mark)
+    }
+
     /// A turn that is never taken away.
     pub async fn hold(&self) -> Result<Share, Refusal> {
         let turn = timeout(TURN_WAIT, self.all.turns.take(self.application, 1));

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -125,7 +125,25 @@ impl Shared {
 
     /// Lets an idle gateway notice that it has lost its right, or its way to the nodes. This adds nothing to the log.
     pub async fn watch_rights(&self) -> Infallible {
-        join(self.keep_trying_right(), self.learn_who_admits()).await.0
+        join3(self.keep_trying_right(), self.learn_who_admits(), self.watch_reads()).await.0
+    }
+
+    /// A follower that no node serves only waits, so no failed request would show that. A gateway
+    /// that pays may have no right to read, and so tries that only once its applications do.
+    async fn watch_reads(&self) {
+        let (cannot_read, mut mark) = (&self.metrics.cannot_read, 0);
+        while self.payments.is_some() {
+            sleep(TRY_RIGHT_EVERY).await;
+            if self.reads.upstream.was_used_since(&mut mark) || cannot_read.get() == 1 {
+                _ = self.try_to_read().await;
+            }
+        }
+    }
+
+    async fn try_to_read(&self) -> Result<(), Error> {
+        let outcome = self.reads.prefix().await.map(drop);
+        self.metrics.cannot_read.set(outcome.is_err().into());
+        outcome
     }
 
     /// Finds out whether it is listed beyond its home, while that can still be seen.
@@ -158,7 +176,7 @@ impl Shared {
 
     async fn try_right(&self) -> Result<(), Error> {
         if self.payments.is_none() {
-            return self.reads.prefix().await.map(drop);
+            return self.try_to_read().await;
         }
         let Err(mut trouble) = self.try_to_submit(self.client.home()).await else { return Ok(()) };
         let candidates = self.client.chains().candidates().into_iter();

@@ -1,6 +1,8 @@
 //! Every credential at its limits at once, and requests whose work must not grow with their keys.
 
 use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -89,6 +91,31 @@ async fn a_modest_application_pays_and_reads_while_all_others_are_at_their_limit
     assert_eq!(insist(own).await.0, 200);
     assert!(peak_mb(&gateway) < 700, "{} MB", peak_mb(&gateway));
     untaken.abort();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn attempts_that_are_given_up_while_the_folder_hangs_leave_nothing_behind() {
+    let cluster = Cluster::running(4);
+    fs::write(cluster.path("disk.c"), include_str!("hanging_disk.c")).unwrap();
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", "-o", "disk.so", "disk.c"]).current_dir(cluster.path(""));
+    assert!(cc.status().unwrap().success());
+    let listen = format!("127.0.0.1:{}", cluster.spare_port());
+    let mut command = cluster.command(&["gateway", "--listen", &listen, "--dir", "outbox"]);
+    command.args(PAYER).arg("--stop-with-input").env("LD_PRELOAD", cluster.path("disk.so"));
+    let gateway = Process(command.stdin(Stdio::piped()).spawn().unwrap());
+    let app = App::at(format!("http://{listen}"));
+    app.pay("first", "", "10").await;
+
+    fs::write(cluster.path("disk-hangs"), "").unwrap();
+    let attempts = stream::iter(0..400).for_each_concurrent(16, async |number: u32| {
+        let attempt = app.post(&(number % 16).to_string(), "", vec![7; 900_000]);
+        _ = attempt.timeout(Duration::from_millis(400)).send().await;
+    });
+    attempts.await;
+    assert!(peak_mb(&gateway) < 250, "{} MB", peak_mb(&gateway));
+    fs::remove_file(cluster.path("disk-hangs")).unwrap();
+    app.pay("last", "", "10").await;
 }
 
 fn read_mb(gateway: &Process) -> u64 {

@@ -176,6 +176,7 @@ async fn a_gateway_waits_for_its_hsm_and_tries_a_wrong_pin_once_and_never_shows_
     assert_refused_for(app.post("key", "", "10"), "").await;
     assert_refused_for(app.get("/v1/transactions/key"), "").await;
     assert_refused_for(app.get("/readyz"), "").await;
+    assert_eq!(app.metric("can_pay").await, 0);
     assert_eq!(app.log(0, "").await, []);
 
     fs::rename(cluster.path("away"), cluster.path("tokens")).unwrap();

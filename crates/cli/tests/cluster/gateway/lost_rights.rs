@@ -91,3 +91,17 @@ async fn a_gateway_that_no_node_admits_takes_no_key_and_calls_none_pending() {
     app.until_metric("pending", 0).await;
     app.pay("new", "", "10").await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_paying_gateway_whose_follower_no_mirror_serves_says_so_until_one_does() {
+    let mut cluster = Cluster::mirrored(1);
+    let (_gateway, app) = start(&cluster, &[]);
+    let follow = tidelog_gateway::api::ReadRequest { follow: true, ..Default::default() };
+    let mut pages = app.grpc().read(follow).await.unwrap().into_inner();
+    pages.message().await.unwrap();
+    assert_eq!(app.metric("cannot_read").await, 0);
+    cluster.kill(4);
+    app.until_metric("cannot_read", 1).await;
+    cluster.start(4);
+    app.until_metric("cannot_read", 0).await;
+}

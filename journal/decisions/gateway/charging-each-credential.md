@@ -1,0 +1,42 @@
+# Charging each credential for what it makes the gateway hold
+
+## The problem
+
+Independent tests, run by models, found six ways in which one application stopped another or exhausted the gateway, each within its documented limits.
+All had one of two forms. A limit counted items whose size the application chooses: 8,192 keys in the queue, 1,024 messages for the driver, 16 coded batches, 64 statements.
+Or each credential had a limit, and nothing counted their sum: 64 reads each, against 256 requests at a node and 768 descriptors.
+
+## The choice
+
+`crates/gateway/src/budget` has the only ways to hold something for an application, and the crate's `clippy.toml` forbids channels, semaphores, LRU caches and new connections elsewhere.
+
+- A `Budget` is a credential's own. The listener already had it.
+- A `Pool` is shared. What is given back goes to the waiting application that holds least. It replaces the pairs of semaphores for receipts, and the audit log's queue in order of arrival. It also bounds the offers to the driver, and the reads at nodes.
+- A `Cache` is shared and counts bytes. The application that holds most loses its oldest item. It replaces two LRU caches and the list of cursors.
+
+The queue of new keys now counts bytes too, but is no pool: its limit follows the log's rate, and its keys outlive their requests.
+The driver's own channels are exempt from the lint, since its messages only refer to what callers hold.
+
+## Reads at nodes
+
+| option | result |
+| --- | --- |
+| Give each credential an equal part of the node's requests, and refuse the rest with 429. | Not built. Seven credentials would have 13 reads each, and fifty would have one. That gives up the documented 64. |
+| Let all followers of a topic share one request. | Not built. It does nothing for followers of different topics, and each follower has its own place, tail and late check. |
+| Let followers wait with no request, and poll when one watcher sees the log grow. | Not built. Every payee would pay a round trip for each block, also at an idle gateway. |
+| Let reads take 96 turns, which end only while another read waits. | Chosen. Up to 96 reads behave as before. |
+
+With 384 followers and a modest reader at three locked mirrors, the modest one's answered reads rose from 5 to 60 of 60. The followers that lacked a payment after 5 s fell from up to 236 to none.
+With 448 followers, the descriptors fell from all 1,024 to 62. Both were development builds on a busy machine.
+
+A turn that simply lasted half a second would never finish a page on a thin link. So a follower keeps its turn until a page has come, or else for a time that doubles.
+A paused reader says nothing while the log is idle, and would always use all that time. So a follower at the tip begins a new read instead, whose empty first page ends its wait and is given to nobody.
+
+Connections for each turn would have kept reads apart entirely, but a node with 128 listed clients allows each only about 27. So they go by credential, in eight sets.
+
+## What stays
+
+A flood of silent connections from an application's own address still cuts off that application's new ones before their first request. Until then the two look the same, and the port can hold only so many.
+Having the kernel defer silent connections was considered. A flood that sends one byte each would pass that.
+
+A gRPC `Read` without `parts` still needs a higher limit for a batch of over 4 MiB. To split it would make an application that resumes from `next` book its first part twice.
