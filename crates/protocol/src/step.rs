@@ -173,8 +173,8 @@ pub struct Testimony {
     pub is_lost: bool,
     /// The newest stamp in a place that is not copied together with the validator's folder (rule X19).
     pub for_a_copy: Option<WitnessStamp>,
-    /// Whether the disk has never had a witness, so that only the stamps of all peers can vouch for it.
-    pub needs_all_peers: bool,
+    /// Whether the disk has never had a witness, so that its peers must vouch for it too.
+    pub is_first: bool,
 }
 
 /// What one poll asks of the world. Steps take effect in the order in which they were made.

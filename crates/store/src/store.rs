@@ -176,7 +176,7 @@ impl Store {
     /// Claims the archive, and makes sure that it is fit to be the witness that votes wait for.
     pub fn claim_archive_as_witness(&self) -> std::io::Result<()> {
         self.claim_archive().map_err(std::io::Error::other)?;
-        self.packs.access.require_conditions()
+        self.packs.access.require_conditions(self.settings.owner())
     }
 
     /// Whether to take more chunks. It turns `false` well before commits are refused, so that

@@ -85,6 +85,10 @@ pub struct Lineage {
     /// Whether the validator has found damage that its disk could not write down (rule S5).
     #[serde(skip)]
     pub has_unsaved_findings: bool,
+    /// The counter of the journal that an operator has vouched for in spite of the gap. It is kept
+    /// here while stamps replace the note that said so, and ends in the same write as the gap.
+    #[serde(skip)]
+    pub vouched: Option<u64>,
 }
 
 impl Lineage {
@@ -117,6 +121,7 @@ struct Appendix {
     folder: Option<(FileId, u64)>,
     has_twin: bool,
     has_unsaved_findings: bool,
+    vouched: Option<u64>,
 }
 
 /// Each has the notes that were last read or written there.
@@ -261,8 +266,8 @@ impl Witness {
         let Some((StoredLineage { place, lineage, .. }, appendix)) = self.stored_lineage() else {
             return Ok(None);
         };
-        let Appendix { folder, has_twin, has_unsaved_findings } = appendix;
-        let mut lineage = Lineage { has_twin, has_unsaved_findings, ..lineage };
+        let Appendix { folder, has_twin, has_unsaved_findings, vouched } = appendix;
+        let mut lineage = Lineage { has_twin, has_unsaved_findings, vouched, ..lineage };
         if place != self.resolved_site()? {
             lineage.gone.clear();
         }
@@ -299,9 +304,9 @@ impl Witness {
         let writes = self.stored_lineage().map_or(0, |it| it.0.writes) + 1;
         let (tag, place) = (LINEAGE_TAG.into(), self.resolved_site()?);
         let stored = StoredLineage { tag, writes, place, lineage: lineage.clone() };
-        let Lineage { has_twin, is_untied, has_unsaved_findings, .. } = *lineage;
+        let Lineage { has_twin, is_untied, has_unsaved_findings, vouched, .. } = *lineage;
         let folder = self.folder_id()?.filter(|_| !is_untied);
-        let appendix = Appendix { folder, has_twin, has_unsaved_findings };
+        let appendix = Appendix { folder, has_twin, has_unsaved_findings, vouched };
         let (name, bytes) = (self.lineage_name(), Bytes::from(self.encode(&(stored, appendix))));
         match &self.place {
             Place::Archive(archive, _) => archive

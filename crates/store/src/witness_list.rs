@@ -4,7 +4,11 @@
 
 use std::{collections::BTreeSet, fmt, fs, path::Path};
 
-use crate::{Result, Site, Store, format::note};
+use crate::{
+    Result, Site, Store, Witnessed,
+    format::note,
+    safety::journal::{self, State},
+};
 
 /// It has a folder to itself, since the files of one folder share a draft.
 pub(crate) const PATH: &str = "witnesses/list";
@@ -22,10 +26,15 @@ impl Store {
         folder.join(PATH).exists()
     }
 
-    /// The sites on the list in the data `folder`, which may be in use, as far as it can be read.
-    pub fn peek_witnesses(folder: &Path) -> BTreeSet<Site> {
-        let file = fs::read(folder.join(PATH)).unwrap_or_default().into();
-        note::decode(PATH, &file).ok().and_then(|it| it.0).unwrap_or_default()
+    /// [`Self::witnesses`] and [`Self::witnessed`] of the data `folder`, which may be in use, as far
+    /// as it can be read.
+    pub fn peek_witnesses(folder: &Path) -> (BTreeSet<Site>, Option<Witnessed>) {
+        let read = |path| fs::read(folder.join(path)).unwrap_or_default().into();
+        let listed = note::decode(PATH, &read(PATH)).ok().and_then(|it| it.0);
+        let witnessed = State::of_file(&read(journal::PATH)).and_then(|it| it.witnessed);
+        let mut sites: BTreeSet<_> = listed.unwrap_or_default();
+        sites.extend(witnessed.iter().map(|it| it.site.clone()));
+        (sites, witnessed)
     }
 
     /// Makes `sites` that list, durably.

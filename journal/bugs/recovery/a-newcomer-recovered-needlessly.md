@@ -9,7 +9,7 @@ With one validator dead and a second killed just after the handover, the log sta
 
 **Fix.** It asks for a horizon only after it has asked for the word for nearly 4 s. A first start beside a dead peer takes that much longer.
 
-**What is left.** A peer that is dead, or withholds its word, still makes it recover. If f others fall silent within the 2W blocks of that, the log waits for one of them. Any validator with a new disk has the same moment,
+**What was left,** until [a quorum's word became enough](the-log-waited-for-a-newcomer.md). A peer that is dead, or withholds its word, still makes it recover. If f others fall silent within the 2W blocks of that, the log waits for one of them. Any validator with a new disk has the same moment,
 and a newcomer counts among the f until it has restored. These ways out were weighed:
 
 | option | verdict |
@@ -20,4 +20,4 @@ and a newcomer counts among the f until it has restored. These ways out were wei
 | Let `--moved` lower a horizon that came only from this wait. | It is sound, but needs a new safety record that 0.3.0 takes for damage after a rollback. A mistake in clearing it would fork the log. Not built. |
 | Have a first incarnation wait until 2f peers hold its stamp. Any n − f answers then expose it. | It is exact, and needs acknowledged stamps, which 0.3.0 does not have. This is the one to build with the next rise of the protocol. |
 
-**Tests.** `a_first_start_gives_its_slowest_peer_time_before_it_recovers`, and the expected failure `a_first_start_that_has_begun_to_abstain_votes_once_it_is_vouched_for`.
+**Test.** `a_first_start_waits_for_the_word_of_its_slowest_peer`.

@@ -50,7 +50,7 @@ impl Gate {
     /// It fails while one of them is unknown or out of reach.
     pub fn consult(&mut self, store: &Store) -> io::Result<Testimony> {
         (self.succession, self.covered) = (None, None);
-        let all = Succession::trace(&mut self.witness, store, &self.surroundings)?;
+        let mut all = Succession::trace(&mut self.witness, store, &self.surroundings)?;
         if all.has_unsaved_findings() && !self.has_passed_on {
             tracing::warn!(
                 "damage was found while the disk took no write, so all stores are searched"
@@ -61,12 +61,14 @@ impl Gate {
         self.told = self.told.filter(|_| !all.has_unsaved_findings());
         let is_lost = match store.witnessed() {
             Some(known) => !self.vouches_for(&known, &all),
-            None => all.has_gap(),
+            // The word for another journal has taken the place of a note that would expose this one.
+            None => all.has_gap() || all.notes.iter().any(|it| it.stamp.counter == 0),
         };
+        all.vouched = store.witnessed().map(|it| it.counter).filter(|_| all.has_gap() && !is_lost);
         let for_a_copy = all.stamps.iter().copied().max_by_key(|it| it.counter);
         let stamps = all.notes.iter().map(|it| disowned(store, *it)).collect();
         self.succession = Some(all);
-        Ok(Testimony { stamps, is_lost, for_a_copy, needs_all_peers: false })
+        Ok(Testimony { stamps, is_lost, for_a_copy, is_first: false })
     }
 
     /// Has the lineage say whether `store` has found damage that its disk could not write down, so
@@ -90,9 +92,59 @@ impl Gate {
         let named = all.former.iter().filter(|it| it.witness.site() == known.site);
         let mut notes = named.map(|it| &it.stamps).chain((!trails).then_some(&all.stamps));
         match all.has_gap() {
-            true => notes.any(|it| it.contains(&word_for(known.counter))),
+            true => {
+                all.has_kept_word_for(known.counter)
+                    || notes.any(|it| it.contains(&word_for(known.counter)))
+            }
             false => notes.any(|it| reach(it, known.counter)),
         }
+    }
+
+    /// Whether a start may be waiting for this `word`, beside a disk that has `listed` these
+    /// witnesses and whose journal `knows` this. Any other word would lie in wait for a later start.
+    ///
+    /// It calls no place that is said to be gone, since that may hang.
+    pub fn awaits(
+        &mut self,
+        word: &Appointment,
+        listed: BTreeSet<Site>,
+        knows: Option<Witnessed>,
+    ) -> io::Result<bool> {
+        // The present witness is read last, since a running validator keeps moving its note on.
+        let mut newest = knows.map_or(0, |it| it.counter);
+        if let Appointment::Former(site) = word {
+            let stamps = (self.surroundings.open)(site)?.read::<WitnessStamp>()?;
+            newest = stamps.iter().map(|it| it.counter).fold(newest, u64::max);
+        }
+        let (present, stamps) = (self.site(), self.witness.read()?);
+        let lineage = self.witness.read_lineage()?.unwrap_or_default();
+        let is_settled = lineage.is_in_charge()
+            && lineage.site.as_ref() == Some(&present)
+            && !(lineage.has_twin || lineage.is_untied)
+            && reach(&stamps, newest);
+        let mut unread: BTreeSet<_> = listed.into_iter().chain(lineage.links().cloned()).collect();
+        let site = match word {
+            // It is refused by the signs of an earlier run.
+            Appointment::First => return Ok(true),
+            Appointment::Former(_) if !is_settled => return Ok(true),
+            // Until the next stamp a word may be repeated, and name any number of places.
+            _ if lineage.has_gap || unread.is_empty() => return Ok(true),
+            Appointment::Gone(site) if *site == present && is_settled => return Ok(false),
+            Appointment::Gone(site) if *site == present && !stamps.is_empty() => return Ok(true),
+            Appointment::Former(site) if *site == present => return Ok(false),
+            Appointment::Former(site) | Appointment::Gone(site) => site,
+        };
+        let mut read = &lineage.gone | &[present].into();
+        while !unread.contains(site) {
+            let Some(next) = unread.pop_first() else { return Ok(false) };
+            if read.insert(next.clone())
+                && let Ok(Some(lineage)) =
+                    (self.surroundings.open)(&next).and_then(|mut it| it.read_lineage())
+            {
+                unread.extend(lineage.links().cloned());
+            }
+        }
+        Ok(!lineage.gone.contains(site))
     }
 
     /// Takes an operator's word on the witness before this one. It is kept at the witness, since on the
@@ -204,6 +256,10 @@ impl Gate {
         }
         let unread = || io::Error::other("it has not been read");
         let all = self.succession.take().ok_or_else(unread).map_err(Error::Witness)?;
+        // Retiring a witness erases its list of gone ones, so the disk must not lead to those then.
+        if !all.passed_over.is_empty() {
+            store.list_witnesses(&(&store.witnesses()? - &all.passed_over))?;
+        }
         // The new lineage says nothing of findings.
         self.told = self.told.filter(|told| !told);
         self.gone = all.complete(&mut self.witness, note).map_err(Error::Witness)?;

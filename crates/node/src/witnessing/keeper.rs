@@ -121,7 +121,7 @@ impl Keeper {
         let mut testimony = state.gate.consult(store)?;
         testimony.for_a_copy.take_if(|_| self.folder.as_ref().is_some_and(|it| !it.is_named));
         // A rehearsal's witness may go back with its disk anyway, and must need no set-up.
-        testimony.needs_all_peers = store.witnessed().is_none() && !self.sites.is_rehearsal;
+        testimony.is_first = store.witnessed().is_none() && !self.sites.is_rehearsal;
         Ok(testimony)
     }
 
@@ -154,7 +154,7 @@ impl Keeper {
                     lookouts.insert(site.clone(), Lookout::post(witness, gate.site(), note));
                 }
             }
-            let vouch = |it: &mut Testimony| (it.is_lost, it.needs_all_peers) = (false, false);
+            let vouch = |it: &mut Testimony| (it.is_lost, it.is_first) = (false, false);
             self.evidence.update(|it| it.witness.iter_mut().for_each(vouch));
         }
         self.covered.send_replace(Some(note));

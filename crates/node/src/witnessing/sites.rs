@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tidelog_store::{Archive, ArchiveKey, BucketArchive, Owner, Site, Store, Witness};
 
 use super::place::Folder;
-use super::succession::Surroundings;
+use super::succession::{OtherServer, Surroundings};
 use crate::{Config, Error};
 
 /// What stands between a bucket's address and its server in a [`Site`].
@@ -63,7 +63,7 @@ impl Sites {
     pub fn prepare(&self, folder: Option<&Folder>, store: &Store) -> io::Result<()> {
         match (folder, &self.own_bucket) {
             (Some(folder), _) => folder.fault()?.map_or(Ok(()), |it| Err(io::Error::other(it))),
-            (None, Some(bucket)) => bucket.require_conditions(),
+            (None, Some(bucket)) => bucket.require_conditions(self.owner),
             // Nothing is written to an archive before it names its owner.
             (None, None) => store.claim_archive_as_witness(),
         }
@@ -120,5 +120,5 @@ impl Sites {
 }
 
 fn not_configured() -> io::Error {
-    io::Error::other("`[archive]` names no bucket on that server")
+    io::Error::other(OtherServer)
 }

@@ -70,6 +70,13 @@ pub(super) enum Obstacle {
     )]
     OutOfReach(Site),
     #[error(
+        "its former witness, {0}, is on a server that `[archive]` does not name. If only the \
+         `endpoint` is new, put the former one back, restart with a `witness.folder`, and change \
+         the `endpoint` after that. Only if that server's note is deleted or lost for good, run \
+         `tidelog witness --config FILE --gone '{0}'`. {LATER}"
+    )]
+    Elsewhere(Site),
+    #[error(
         "the files of its witness, {0}, were copied or moved there from another folder with that path, or \
          may have come there with the copy of its data. On another machine they might still vouch for \
          an old disk. Delete this validator's files in any such folder, or make sure that it is \
@@ -78,6 +85,11 @@ pub(super) enum Obstacle {
     )]
     Twin(Site),
 }
+
+/// A bucket cannot be called, since the credentials are for another server.
+#[derive(Debug, thiserror::Error)]
+#[error("`[archive]` names no bucket on that server")]
+pub(super) struct OtherServer;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{obstacle}{}", cause.as_ref().map_or(String::new(), |it| format!(" ({it})")))]
@@ -115,7 +127,9 @@ pub(super) struct Succession {
     lineage: Lineage,
     pub former: Vec<Former>,
     /// The witnesses that it goes on without, though no operator has told this one that they are gone.
-    passed_over: BTreeSet<Site>,
+    pub passed_over: BTreeSet<Site>,
+    /// See [`Lineage::vouched`].
+    pub vouched: Option<u64>,
     is_rehearsal: bool,
 }
 
@@ -139,7 +153,16 @@ impl Succession {
             listed.extend(around.first_witness.clone());
         }
         let (is_rehearsal, (former, passed_over)) = (around.is_rehearsal, Default::default());
-        let mut all = Self { stamps, notes, stored, lineage, former, passed_over, is_rehearsal };
+        let mut all = Self {
+            stamps,
+            notes,
+            stored,
+            lineage,
+            former,
+            passed_over,
+            vouched: None,
+            is_rehearsal,
+        };
         all.follow_links(&site, listed, store, around)?;
 
         let former = all.former.iter().map(|it| (it.witness.site(), &it.lineage));
@@ -218,7 +241,10 @@ impl Succession {
     /// Only a rehearsal goes on without a former witness that cannot be read or retired.
     fn go_without(&mut self, site: Site, cause: io::Error) -> io::Result<()> {
         if !self.is_rehearsal {
-            return Err(Obstacle::OutOfReach(site).error(Some(cause)));
+            return Err(match cause.get_ref().is_some_and(|it| it.is::<OtherServer>()) {
+                true => Obstacle::Elsewhere(site).error(None),
+                false => Obstacle::OutOfReach(site).error(Some(cause)),
+            });
         }
         self.passed_over.insert(site);
         Ok(())
@@ -231,13 +257,18 @@ impl Succession {
         all.any(|(lineage, stamps)| lineage.has_gap || lineage.has_had_note && stamps.is_empty())
     }
 
+    /// Whether a takeover was cut short that began with the operator's word for this `counter`.
+    pub fn has_kept_word_for(&self, counter: u64) -> bool {
+        self.lineages().any(|it| it.vouched == Some(counter))
+    }
+
     /// Whether any of the witnesses knows of damage that the disk could not write down.
     pub fn has_unsaved_findings(&self) -> bool {
-        self.former
-            .iter()
-            .map(|it| &it.lineage)
-            .chain([&self.lineage])
-            .any(|it| it.has_unsaved_findings)
+        self.lineages().any(|it| it.has_unsaved_findings)
+    }
+
+    fn lineages(&self) -> impl Iterator<Item = &Lineage> {
+        self.former.iter().map(|it| &it.lineage).chain([&self.lineage])
     }
 
     /// Retires all former witnesses, and gives the `present` one its first `stamp` of this start.
@@ -253,8 +284,9 @@ impl Succession {
         let has_had_note = !self.stamps.is_empty();
         if has_former || has_had_note {
             let former = self.former.iter().map(|it| it.witness.site()).collect();
-            let has_gap = self.has_gap();
-            let claim = Lineage { former, has_gap, has_had_note, ..self.in_charge_at(&site) };
+            let (has_gap, vouched) = (self.has_gap(), self.vouched);
+            let claim =
+                Lineage { former, has_gap, vouched, has_had_note, ..self.in_charge_at(&site) };
             self.store(present, claim)?;
         }
         for mut former in self.in_order_of_retirement()? {

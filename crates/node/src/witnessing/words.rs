@@ -23,7 +23,8 @@ pub fn check_witness(config: &Config) -> Result<(), Error> {
         return fault.map_or(Ok(()), |it| Err(it.refusal(config).into()));
     }
     let url = config.file.witness.bucket.as_deref().or(config.file.archive.bucket.as_deref());
-    let trial = open_bucket(config, url)?.map_or(Ok(()), |it| it.require_conditions());
+    let owner = config.store_settings().owner();
+    let trial = open_bucket(config, url)?.map_or(Ok(()), |it| it.require_conditions(owner));
     trial.map_err(|cause| match cause.kind() {
         io::ErrorKind::Unsupported => {
             config.refuse(cause, "mend that before this release runs it").into()
@@ -32,7 +33,8 @@ pub fn check_witness(config: &Config) -> Result<(), Error> {
     })
 }
 
-/// `tidelog witness`: see [`Gate::appoint`]. It writes only to the witness, so the validator may be running.
+/// `tidelog witness`: see [`Gate::appoint`] and [`Gate::awaits`]. It writes only to the witness, so
+/// the validator may be running.
 pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> {
     let folder = Folder::of(config)?;
     // A running validator makes the trial of a bucket, which a second one would disturb.
@@ -42,8 +44,8 @@ pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> 
     let bucket = open_bucket(config, config.file.archive.bucket.as_deref())?;
     let sites = Arc::new(Sites::new(config, bucket)?);
     let present = sites.present(folder.as_ref());
-    let mut known = Store::peek_witnesses(config.data());
-    known.insert(present.site());
+    let (listed, witnessed) = Store::peek_witnesses(config.data());
+    let known = &listed | &[present.site()].into();
     let named = |place: &str| sites.named(place).map(|it| as_known(it, &known)).map_err(unusable);
     let word = match word {
         Appointment::First if Store::has_had_a_witness(config.data()) => {
@@ -56,7 +58,17 @@ pub fn appoint(config: &Config, word: Appointment<String>) -> Result<(), Error> 
         Appointment::Former(place) => Appointment::Former(named(&place)?),
         Appointment::Gone(place) => Appointment::Gone(named(&place)?),
     };
-    Gate::new(present, sites.surroundings()).appoint(word).map_err(unusable)
+    let mut gate = Gate::new(present, sites.surroundings());
+    if !gate.awaits(&word, listed, witnessed).map_err(unusable)? {
+        let problem = format!(
+            "its witness, {}, does not wait for this command, so nothing was changed",
+            gate.site()
+        );
+        let remedy = "if it does not vote, its log names the place that it waits for. If its \
+                      witness was put back from a backup, first delete its files there";
+        return Err(config.refuse(problem, remedy).into());
+    }
+    gate.appoint(word).map_err(unusable)
 }
 
 /// Sites are compared as text, so a folder is spelt as the validator knows it, with or without a last slash.

@@ -3,6 +3,8 @@
 //! Disks are put back and lost. Witnesses are changed, emptied and copied, and the process dies
 //! between any two writes to them. The operator tells only the truth, and only when a start waits.
 
+mod runbooks;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
@@ -102,6 +104,8 @@ struct History {
     last_vote: Option<(u64, usize)>,
     /// How often a start has trusted its disk with another witness than the last.
     smooth_changes: u32,
+    /// Whether a word is taken only while it is awaited, as by `tidelog witness`.
+    refuses_words: bool,
 }
 
 impl History {
@@ -117,6 +121,7 @@ impl History {
             last_counter: 0,
             last_vote: None,
             smooth_changes: 0,
+            refuses_words: false,
         };
         history.gate().appoint(Appointment::First).unwrap();
         history.run(None);
@@ -134,6 +139,10 @@ impl History {
         let slash = if self.has_second_name { "/" } else { "" };
         let witness = open(&Site::Bucket(format!("{}{slash}", self.present))).unwrap();
         Gate::new(witness, Surroundings { open: Box::new(open), ..Surroundings::default() })
+    }
+
+    fn awaits(&self, store: &Store, word: &Appointment) -> bool {
+        self.gate().awaits(word, store.witnesses().unwrap(), store.witnessed()).unwrap()
     }
 
     /// All that is true, with what must be said first at the end.
@@ -157,8 +166,10 @@ impl History {
             match gate.consult(&store) {
                 Ok(testimony) => break testimony,
                 Err(why) => {
-                    let word = words.pop().unwrap_or_else(|| panic!("no true word helps: {why}"));
-                    self.gate().appoint(word).unwrap();
+                    let next =
+                        words.iter().rposition(|it| !self.refuses_words || self.awaits(&store, it));
+                    let next = next.unwrap_or_else(|| panic!("no true word helps: {why}"));
+                    self.gate().appoint(words.remove(next)).unwrap();
                     // A word must still be true when it is taken up.
                     puts = None;
                 }

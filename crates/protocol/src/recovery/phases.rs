@@ -36,6 +36,8 @@ pub(crate) struct Recovery {
     testimony: Option<Testimony>,
     /// The peers that have answered `WantSureStamp` in this incarnation, and itself.
     sure: ValidatorSet,
+    /// Those of them that have also shown that they vote, by naming their newest block.
+    voters: ValidatorSet,
     /// Those to whom it has declined that answer.
     declined: ValidatorSet,
     /// Whether the folder is a copy that is not bound yet.
@@ -109,6 +111,7 @@ impl Recovery {
             chunk_losses: None,
             ask_again: Backoff::new(cx.now(), ASK_AGAIN),
             testimony: None,
+            voters: ValidatorSet::default(),
             declined: ValidatorSet::default(),
             sure: [cx.me()].into_iter().collect(),
             is_copy,
@@ -175,10 +178,12 @@ impl Recovery {
         })
     }
 
-    /// Those whose word a disk that has never had a witness still needs.
+    /// Those whose word a disk that has never had a witness still waits for. A quorum's is enough
+    /// if f + 1 of them vote: one of those has a part in any history that the disk may have lost.
     fn unsure_peers(&self, env: &Env) -> impl Iterator<Item = ValidatorId> + use<'_> {
         let is_needed = self.stored_horizon().is_some()
-            && self.testimony.as_ref().is_some_and(|it| it.needs_all_peers);
+            && self.testimony.as_ref().is_some_and(|it| it.is_first)
+            && (self.sure.len() < env.thresholds.q || self.voters.len() <= env.thresholds.f);
         env.thresholds.validators().filter(move |it| is_needed && !self.sure.contains(*it))
     }
 
@@ -259,7 +264,7 @@ impl Recovery {
         let first = cx.env.first_block;
         // The votes that show a loss are about to be dropped.
         self.check_chunks(cx, lanes, ledger);
-        self.lost_head = None;
+        (self.lost_head, self.voters) = Default::default();
         for seat in changed.iter() {
             // A thief's counter would keep out every stamp of the new key.
             self.peer_stamps.forget(cx, seat);
@@ -326,8 +331,8 @@ impl Recovery {
         cx.send_now(unsure, RecoveryMessage::WantSureStamp(self.counter.incarnation()));
     }
 
-    /// The answers end the wait, so the question is put only once the witness has been heard, and the peers whose
-    /// word would spare it the recovery have had time for that.
+    /// The answers end the wait, so the question is put only once the witness has been heard, and
+    /// all peers have had time to expose a disk that has never had one.
     fn ask_for_newest(&self, cx: &mut Context, whom: &ValidatorSet) {
         if let Phase::Asking(Inquiry { nonce, answered, .. }) = &self.phase
             && !self.awaits_witness()
@@ -481,6 +486,9 @@ impl Recovery {
         let (horizon, generation) = (horizon_from(cx, *block), *generation);
         self.on_stamp(cx, head, from, self.counter.incarnation(), newest.stamp);
         if !is_complete {
+            self.sure.insert(from);
+            self.voters.insert(from);
+            self.end_checking(cx);
             return None;
         }
         tracing::info!(%horizon, "this validator will vote again after this block");
@@ -503,9 +511,7 @@ impl Recovery {
             if self.is_unvouched(&cx.env) {
                 let why = if self.is_copy { "its folder is a copy" } else { "its witness is lost" };
                 match self.is_witness_sound() {
-                    true => {
-                        tracing::info!("its witness is new, so it waits for all peers, or recovers")
-                    }
+                    true => tracing::info!("its witness is new, so it waits for its peers"),
                     false => tracing::warn!("this validator is recovering from its peers: {why}"),
                 }
                 self.inquire(cx, Some(horizon));

@@ -318,39 +318,59 @@ fn a_validator_that_has_lost_nothing_has_nothing_to_restore() {
     assert_eq!(solo.summary().restore_to, Slot(0));
 }
 
-/// Validator 0 at its first start with a witness, after its peers have answered all that they would.
-/// Each shows a stamp, but only the `voters` trust their own disks and name their newest block.
-fn first_start_among(voters: &[u16]) -> Solo {
+/// How a peer answers a validator at its first start with a witness.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Peer {
+    Dead,
+    /// It has lost its journal, so it shows no stamp, and vouches for nothing.
+    Doubting,
+    /// It is at its own first start.
+    Starting,
+    Voting,
+    /// It votes, and keeps a stamp from a history that the disk has lost.
+    Exposing,
+}
+
+/// Validator 0 at its first start with a witness, after its `peers` have answered all that they would.
+fn first_start_among(peers: [Peer; 3]) -> VotingState {
     let (mut solo, _) = checking();
-    solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
-    for _ in 0..3 {
+    solo.input(Input::Witness(Testimony { is_first: true, ..Testimony::default() }));
+    for _ in 0..8 {
         let questions = solo.wait(Duration::from_secs(10));
         for (question, id) in questions.recovery().flat_map(|it| OTHERS.map(|id| (it, id))) {
-            match *question {
-                RecoveryMessage::WantStamp(nonce) => {
-                    solo.send(id, RecoveryMessage::YourStamp(nonce, None))
+            let peer = peers[usize::from(id) - 1];
+            let stamp = (peer == Peer::Exposing).then(|| stamp(0, 7, 20));
+            let answer = match (question, peer) {
+                (_, Peer::Dead) => continue,
+                (RecoveryMessage::WantStamp(nonce), _) => RecoveryMessage::YourStamp(*nonce, stamp),
+                (_, Peer::Doubting) => continue,
+                (RecoveryMessage::WantSureStamp(nonce), _) => {
+                    RecoveryMessage::SureStamp(*nonce, stamp)
                 }
-                RecoveryMessage::WantSureStamp(nonce) if voters.contains(&id) => {
-                    solo.send(id, RecoveryMessage::SureStamp(nonce, None))
+                (RecoveryMessage::WantNewest(nonce), Peer::Voting | Peer::Exposing) => {
+                    RecoveryMessage::Newest(
+                        *nonce,
+                        Box::new(Newest { decision: None, header: None, stamp }),
+                    )
                 }
-                RecoveryMessage::WantNewest(nonce) if voters.contains(&id) => {
-                    solo.send(id, RecoveryMessage::Newest(nonce, Box::new(at_block(1))))
-                }
-                _ => {}
-            }
+                _ => continue,
+            };
+            solo.send(id, answer);
         }
     }
-    solo
+    solo.summary().state
 }
 
 #[test]
-fn a_peer_that_has_lost_its_journal_does_not_vouch_for_a_first_start() {
-    assert_eq!(first_start_among(&[1, 2]).summary().state, ASKING);
-}
-
-#[test]
-fn peers_that_all_vote_spare_a_first_start_its_recovery() {
-    assert_eq!(first_start_among(&OTHERS).summary().state, VotingState::Voting);
+fn a_first_start_votes_on_the_word_of_all_peers_or_of_a_quorum_in_which_f_plus_one_vote() {
+    let all = [Peer::Dead, Peer::Doubting, Peer::Starting, Peer::Voting, Peer::Exposing];
+    for case in 0..125 {
+        let peers = [1, 5, 25].map(|digit| all[case / digit % 5]);
+        let count = |kind| peers.iter().filter(|it| **it == kind).count();
+        let has_word = count(Peer::Voting) + count(Peer::Starting) == 3 || count(Peer::Voting) > 1;
+        let votes = first_start_among(peers) == VotingState::Voting;
+        assert_eq!(votes, has_word && count(Peer::Exposing) == 0, "{peers:?}");
+    }
 }
 
 /// Validator 0 at its first start with a witness. For so `long`, validator 3 withholds its word on the disk, and
@@ -358,7 +378,7 @@ fn peers_that_all_vote_spare_a_first_start_its_recovery() {
 fn first_start_beside_a_word_that_takes(long: Duration) -> VotingState {
     let (mut solo, incarnation) = checking();
     let no_block = || Newest { decision: None, header: None, stamp: None };
-    solo.input(Input::Witness(Testimony { needs_all_peers: true, ..Testimony::default() }));
+    solo.input(Input::Witness(Testimony { is_first: true, ..Testimony::default() }));
     let mut asked = solo.wait(SECOND);
     let word = find!(asked.recovery(), RecoveryMessage::WantSureStamp(it) => *it).unwrap();
     OTHERS.into_iter().for_each(|id| solo.send(id, RecoveryMessage::YourStamp(incarnation, None)));
@@ -372,19 +392,17 @@ fn first_start_beside_a_word_that_takes(long: Duration) -> VotingState {
         }
         asked = solo.wait(Duration::from_millis(250));
     }
+    assert_eq!(solo.summary().state == VotingState::Voting, long > 4 * SECOND);
     solo.tell(3, RecoveryMessage::SureStamp(word, None));
     solo.summary().state
 }
 
 #[test]
-fn a_first_start_gives_its_slowest_peer_time_before_it_recovers() {
+fn a_first_start_waits_for_the_word_of_its_slowest_peer() {
     assert_eq!(first_start_beside_a_word_that_takes(2 * SECOND), VotingState::Voting);
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
-fn a_first_start_that_has_begun_to_abstain_votes_once_it_is_vouched_for() {
-    let state = first_start_beside_a_word_that_takes(10 * SECOND);
-    assert_ne!(state, ASKING);
-    assert_eq!(state, VotingState::Voting, "known issue: nothing ends a recorded recovery");
+fn a_first_start_does_not_abstain_for_a_peer_that_withholds_its_word() {
+    assert_eq!(first_start_beside_a_word_that_takes(10 * SECOND), VotingState::Voting);
 }

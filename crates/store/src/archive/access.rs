@@ -64,8 +64,8 @@ impl Access {
     }
 
     /// See [`Archive::require_conditions`].
-    pub fn require_conditions(&self) -> io::Result<()> {
-        self.archive.require_conditions()
+    pub fn require_conditions(&self, owner: crate::Owner) -> io::Result<()> {
+        self.archive.require_conditions(owner)
     }
 
     pub fn location(&self) -> String {

@@ -12,7 +12,7 @@ use std::{
     env,
     error::Error as _,
     io, iter,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -53,9 +53,7 @@ pub struct BucketArchive {
     /// What `replace` has last put under each name, and the version that the server gave it.
     replaced: Mutex<BTreeMap<String, (Bytes, PutResult)>>,
     notes: Mutex<Notes>,
-    /// Whether the server keeps the conditions of puts, once a [`trial`] has settled that. If it does,
-    /// no replacement goes without one.
-    verdict: OnceLock<Result<(), trial::Flaw>>,
+    trials: Mutex<trial::Trials>,
     /// Whether the operator has set `timeout`, which then takes the place of the limits here.
     has_timeout: bool,
     /// A runtime of its own, so that callers need none. It is `None` only while this is dropped.
@@ -121,7 +119,7 @@ impl BucketArchive {
             patience,
             replaced,
             notes: Mutex::default(),
-            verdict: OnceLock::new(),
+            trials: Mutex::default(),
             has_timeout,
             runtime: Some(runtime),
         })
@@ -196,7 +194,7 @@ impl BucketArchive {
     }
 
     fn keeps_conditions(&self) -> bool {
-        self.verdict.get() == Some(&Ok(()))
+        self.trials.lock().has_passed
     }
 }
 

@@ -76,8 +76,8 @@ pub trait Archive: Send + Sync {
 
     /// Fails unless, from now on, no [replacement](Self::replace) that takes effect late can undo a later one.
     /// The error is [`Unsupported`](io::ErrorKind::Unsupported) if the server has been seen to
-    /// allow that.
-    fn require_conditions(&self) -> io::Result<()> {
+    /// allow that. Each call tries the server anew, on an object that belongs to the given owner.
+    fn require_conditions(&self, _: crate::Owner) -> io::Result<()> {
         Ok(())
     }
 

@@ -186,6 +186,11 @@ impl State {
         Ok(Self::replay(&scan).filter(|_| !scan.is_damaged()))
     }
 
+    /// What a journal with the content `file` says, unless it is damaged.
+    pub fn of_file(file: &Bytes) -> Option<Self> {
+        Self::replay(&Scan::new(PATH, file).ok()?)
+    }
+
     /// Bytes that are equal for equal states.
     pub fn encode(&self) -> Vec<u8> {
         codec::encode(&(self, &self.chunks, self.binding, &self.witnessed, &self.marks)).into()

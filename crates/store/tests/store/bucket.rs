@@ -321,14 +321,56 @@ fn a_server_that_ignores_if_match_for_missing_objects_fails_every_trial_until_it
     });
     // The object that the first trial has left behind does not let the second pass.
     for bucket in [bucket_at(&endpoint), bucket_at(&endpoint)] {
-        let failure = bucket.require_conditions().unwrap_err().to_string();
+        let failure = bucket.require_conditions(settings().owner()).unwrap_err().to_string();
         assert!(failure.contains("ignores If-Match for a missing object"), "{failure}");
         let puts = *objects.puts.lock().unwrap();
-        bucket.require_conditions().unwrap_err();
+        bucket.require_conditions(settings().owner()).unwrap_err();
         assert_eq!(*objects.puts.lock().unwrap(), puts, "each retry leaves another object");
     }
     is_mended.store(true, SeqCst);
-    bucket_at(&endpoint).require_conditions().unwrap();
+    bucket_at(&endpoint).require_conditions(settings().owner()).unwrap();
+}
+
+#[test]
+fn a_page_or_an_outage_from_any_request_of_a_trial_on_leaves_no_verdict() {
+    for (first, status) in (0..14).flat_map(|it| [(it, 200), (it, 403)]) {
+        let (objects, left) = (Objects::default(), Arc::new(AtomicUsize::new(first)));
+        let sound = left.clone();
+        let bucket = bucket_at(&serve(move |request| {
+            match sound.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)) {
+                Ok(_) => objects.serve(request),
+                Err(_) => request.answer(status, "<html>Back soon</html>"),
+            }
+        }));
+        _ = bucket.require_conditions(settings().owner());
+        left.store(usize::MAX, SeqCst);
+        bucket.require_conditions(settings().owner()).unwrap();
+    }
+}
+
+#[test]
+fn a_server_that_has_passed_the_trial_fails_it_once_it_is_replaced_by_a_wrong_one() {
+    let (objects, is_replaced) = (Objects::default(), Arc::new(AtomicBool::new(false)));
+    let ignores = is_replaced.clone();
+    let bucket = bucket_at(&serve(move |request| match ignores.load(SeqCst) {
+        true => objects.serve(request.without("if-match")),
+        false => objects.serve(request),
+    }));
+    bucket.require_conditions(settings().owner()).unwrap();
+    is_replaced.store(true, SeqCst);
+    bucket.require_conditions(settings().owner()).unwrap_err();
+}
+
+#[test]
+fn validators_that_share_a_prefix_pass_their_trials_at_the_same_time() {
+    let objects = parking_lot::Mutex::new(Objects::default());
+    let endpoint = &serve(move |request| objects.lock().serve(request));
+    thread::scope(|scope| {
+        for node in (0..4).map(NodeId) {
+            let (bucket, owner) = (bucket_at(endpoint), Owner { cluster: Digest::ZERO, node });
+            scope.spawn(move || (0..10).for_each(|_| bucket.require_conditions(owner).unwrap()));
+        }
+    });
 }
 
 #[test]
@@ -342,7 +384,7 @@ fn a_server_that_stores_a_put_which_it_refuses_fails_the_trial() {
             }
             objects.serve(request)
         }));
-        let failure = bucket.require_conditions().unwrap_err().to_string();
+        let failure = bucket.require_conditions(settings().owner()).unwrap_err().to_string();
         assert!(failure.to_lowercase().contains(&format!("ignores {header}")), "{failure}");
     }
 }
@@ -361,12 +403,12 @@ fn a_server_that_ignores_or_refuses_conditions_replaces_objects_but_is_found_out
         assert!(bucket.replace("note", None, "first".into()).unwrap());
         assert!(bucket.replace("note", Some(&"first".into()), "second".into()).unwrap());
         assert!(!bucket.replace("note", Some(&"first".into()), "third".into()).unwrap());
-        let failure = bucket.require_conditions().unwrap_err().to_string();
+        let failure = bucket.require_conditions(settings().owner()).unwrap_err().to_string();
         assert!(failure.contains("`witness.folder`"), "{header} {refusal:?}: {failure}");
     }
     let objects = Objects::default();
     let endpoint = serve(move |request| objects.serve(request));
-    (0..2).for_each(|_| bucket_at(&endpoint).require_conditions().unwrap());
+    (0..2).for_each(|_| bucket_at(&endpoint).require_conditions(settings().owner()).unwrap());
 }
 
 #[test]

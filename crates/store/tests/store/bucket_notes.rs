@@ -42,8 +42,8 @@ impl Server {
 /// The witness of a process that has just started, and has tried the server.
 fn witness_at(endpoint: &str) -> Witness {
     let (bucket, cluster) = (bucket_at(endpoint), Digest::ZERO);
-    bucket.require_conditions().unwrap();
     let (owner, key) = (Owner { cluster, node: NodeId(0) }, ArchiveKey::derive(&[1; 32], cluster));
+    bucket.require_conditions(owner).unwrap();
     let mut witness = Witness::in_archive(Arc::new(bucket), owner, key);
     witness.read::<u64>().unwrap();
     witness

@@ -137,6 +137,22 @@ fn a_former_witness_that_is_declared_gone_is_never_waited_for_again_and_is_retir
     assert_is_exposed(&mut cluster, &backup);
 }
 
+#[test]
+fn a_command_to_a_validator_that_votes_is_refused_and_leaves_nothing_for_its_next_start() {
+    let (mut cluster, volume, mut log) = stopped();
+    volume.serve("second", &cluster);
+    cluster.start_all();
+    log.push(cluster.submit(3, "with the second"));
+    for (flag, place) in [("--former", "first"), ("--gone", "first"), ("--gone", "second")] {
+        let refusal =
+            cluster.refusal(&["witness", "--config", &config(3), flag, &volume.place(place)]);
+        assert!(refusal.contains("does not wait for this command"), "{refusal}");
+    }
+    fs::remove_dir_all(volume.path("first")).unwrap();
+    ALL.into_iter().for_each(|node| cluster.kill(node));
+    assert_goes_on_without_a_recovery(&mut cluster, log);
+}
+
 /// This disk is the newest. But a backup as old as the copy would look the same, if no peer exposed it.
 #[test]
 fn a_copy_of_a_witness_vouches_for_nothing_once_its_original_is_gone() {
@@ -200,6 +216,15 @@ fn a_witness_under_a_second_name_takes_over_from_itself() {
 
 #[test]
 fn a_newcomer_is_appointed_by_its_charter_before_that_is_passed() {
+    join_beside(None);
+}
+
+#[test]
+fn a_newcomer_votes_and_the_log_goes_on_though_another_validator_is_dead() {
+    join_beside(Some(2));
+}
+
+fn join_beside(dead: Option<usize>) {
     let (mut cluster, volume) = (Cluster::running(4), Volume::new());
     approve_a_successor_of_1(&cluster);
     let table = format!("[witness]\nsame_disk = false\nfolder = '{}'\n[limits]", volume.place(""));
@@ -208,8 +233,10 @@ fn a_newcomer_is_appointed_by_its_charter_before_that_is_passed() {
     cluster.ok(&[&["witness", "--first"], &flags[..]].concat());
     let _leaver = cluster.take_process(1);
     cluster.start_with(1, &[&["node"], &flags[..]].concat());
+    dead.into_iter().for_each(|node| cluster.kill(node));
     cluster.ok(&SUBMIT);
     until("it votes", || get(cluster.spare_port(), "/v1/status").1.contains("\"voting\""));
+    cluster.submit(0, "after the handover");
 }
 
 /// The last release left the same files, but for the lineage.
@@ -283,6 +310,7 @@ fn a_validator_does_not_leave_a_bucket_on_another_server_unasked_even_without_a_
         }
         let place = format!("s3://logs/3 at {former}");
         start_and_see_it_wait(&mut cluster, &format!("--gone '{place}'"));
+        assert!(cluster.logged(3).contains("If only the `endpoint` is new"));
         appoint(&cluster, 3, &["--gone", &place]);
         vote_and_stop(&mut cluster, "after");
         assert_eq!(cluster.logged(3).contains("will vote again"), !has_journal);

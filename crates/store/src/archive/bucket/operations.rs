@@ -12,6 +12,7 @@ use super::{
     with_root_cause,
 };
 use crate::{
+    Owner,
     archive::{
         Archive, NoteTrouble,
         bucket_answers::{is_not_implemented, not_the_bucket},
@@ -73,20 +74,16 @@ impl Archive for BucketArchive {
         self.notes.lock().trouble()
     }
 
-    fn require_conditions(&self) -> io::Result<()> {
-        let verdict = match self.verdict.get() {
-            Some(verdict) => *verdict,
-            None => trial::run(self)?,
-        };
-        // A lost answer can look like a flaw, so a trial that has left nothing behind is repeated.
-        if matches!(verdict, Ok(()) | Err(trial::Flaw::CreatesOnIfMatch)) {
-            _ = self.verdict.set(verdict);
+    fn require_conditions(&self, owner: Owner) -> io::Result<()> {
+        let mut verdict = Err(trial::Flaw::CreatesOnIfMatch);
+        if !self.trials.lock().pauses() {
+            verdict = trial::run(self, owner)?;
+            self.trials.lock().note(verdict);
         }
         verdict.map_err(|flaw| {
             io::Error::new(io::ErrorKind::Unsupported, format!(
                 "the bucket does not keep the conditions of puts, so an old process or a late put \
-                 could undo its note: it {flaw}. Upgrade its server, or name a `witness.folder`, \
-                 and restart this validator"
+                 could undo its note: it {flaw}. Upgrade its server, or name a `witness.folder`"
             ))
         })
     }
