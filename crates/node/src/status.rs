@@ -469,7 +469,8 @@ impl StatusBoard {
                     .then(|| summary.stalled + posted.elapsed()),
             );
         }
-        stalls.extend(self.shard.get().and_then(|it| it.describe(&mut status, &mut details)));
+        let unheard = self.shard.get().and_then(|it| it.describe(&mut status, &mut details));
+        stalls.extend(unheard.filter(|_| known.role != Role::Leaver));
         let mut repairs = 0;
         if let Some((store, reader)) = self.stores.get() {
             describe_stores(store, reader, &mut status, &mut details);

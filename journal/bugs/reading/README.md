@@ -27,6 +27,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A missed block looked ten seconds old](a-missed-block-looked-old.md)
 - [A pause, a handover, a fallback or the end of a page ended the late check](late-check-ended-with-its-request.md)
 - [A payee kept a refuted page behind a balancer, or after its gateway restarted](a-payee-kept-a-refuted-page.md)
+- [A payee with a long tail got no page after its gateway's restart (partly open)](a-long-tail-was-never-compared.md)
 - [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
 - [A read ended where the log had ended at an earlier request](old-prefix-in-a-page.md)
@@ -36,6 +37,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A removed mirror's client kept its access](removed-mirrors-client-kept-access.md)
 - [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
 - [A second archive made a sound offline read fail](second-archive-failed-an-offline-read.md)
+- [A shard that heard no validator kept its share of the batches](cut-shard-kept-its-turn.md)
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
 - [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
@@ -75,9 +77,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [`/v1/verify` was described with a 409 that it never gives](verify-promised-a-409.md)
 - [`set-mirrors` locked a validator out of its cluster file](set-mirrors-changed-the-owner.md)
 - [`set-mirrors` removed nobody, in silence](set-mirrors-removed-nobody.md)
+- [`status` and an alert spoke of nodes that their source does not hear](status-spoke-of-nodes-that-it-had-not-heard.md)
 - [`submit --lines --receipt` failed once a charter had set `agree`](compact-receipts-after-agree.md)
 - [`verify` confirmed a statement with fewer signers than its user had asked for](verify-dropped-the-chosen-agree.md)
 - [`verify` refused a receipt with a byte order mark](receipt-with-a-byte-order-mark.md)
 - [`verify` trusted a mirror that a charter had removed](verify-trusted-a-removed-mirror.md)
-- [A payee with a long tail got no page after its gateway's restart (partly open)](a-long-tail-was-never-compared.md)
-- [A shard that heard no validator kept its share of the batches](cut-shard-kept-its-turn.md)

@@ -10,13 +10,13 @@ mod table;
 use std::io::{self, Write};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use serde_json::json;
 use tidelog_client::{Client, Error, Membership, Options, Status};
 use tidelog_core::{Cluster, Node, Operator, ValidatorId};
 
-use self::table::{Row, shortened, table};
+use self::table::{NOT_ASKED, Row, shortened, table};
 use crate::access::{Access, with_remedy};
 
 /// Connections open at once, well within the usual limit of 1,024 descriptors.
@@ -84,6 +84,9 @@ pub async fn run(Args { mut access }: Args) -> Result<()> {
         if let Some(leaver) = epochs::leaver_row(&cluster, status) {
             return print(&access, &cluster, &[leaver], &[], None);
         }
+        if status.shard {
+            return show_shard(&access, &cluster, status);
+        }
         if status.membership() == Membership::Newcomer {
             bail!(
                 "node {} has no seat, and knows nothing of the members: {}\nremedy: ask a member",
@@ -123,6 +126,21 @@ pub async fn run(Args { mut access }: Args) -> Result<()> {
     }
 }
 
+/// A shard hears too few nodes to speak for the cluster.
+fn show_shard(access: &Access, cluster: &Cluster, status: &Status) -> Result<()> {
+    let (mirrors, id) = (cluster.present_mirrors(), status.validator);
+    let Some((node, _)) = mirrors.nodes().find(|it| u32::from(it.0.id.0) == id) else {
+        bail!(
+            "no charter lists the shard {id}: {}\nremedy: ask a member",
+            shortened(&status.detail)
+        );
+    };
+    let row = Row { status: Ok(status.clone()), ..shard_row(node) };
+    print(access, cluster, &[], &[row], None)?;
+    ensure!(status.is_ready_mirror(), "shard {id} is not ready\nremedy: see what its row says");
+    Ok(())
+}
+
 fn print(
     access: &Access,
     cluster: &Cluster,
@@ -151,8 +169,7 @@ pub fn total_failure(answers: Vec<Answer>) -> Option<Error> {
 
 fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
     let own = answers.iter().find(|answer| answer.0 == id).map(|answer| answer.1.clone());
-    let status =
-        own.map_or(Err("it was not asked".into()), |it| it.map_err(|error| error.to_string()));
+    let status = own.map_or(Err(NOT_ASKED.into()), |it| it.map_err(|error| error.to_string()));
     let statuses = answers.iter().filter_map(|(id, answer)| Some((*id, answer.as_ref().ok()?)));
     let statuses = statuses
         .filter(|(from, it)| cluster.thresholds().contains(*from) && it.epoch == cluster.epoch());
@@ -178,7 +195,7 @@ fn row(cluster: &Cluster, id: ValidatorId, answers: &[Answer]) -> Row {
 
 /// A shard's port may be closed to all but payees, so its row has what a validator has heard.
 fn shard_row(node: &Node) -> Row {
-    let (id, status) = (ValidatorId(node.id.0), Err("it was not asked".into()));
+    let (id, status) = (ValidatorId(node.id.0), Err(NOT_ASKED.into()));
     Row { id, is_mirror: true, node: node.clone(), status, heard_by: None, quota_percent: None }
 }
 
@@ -213,7 +230,7 @@ async fn fill_in(rows: &mut [Row], client: &Client, witness: ValidatorId) {
 fn as_json(row: &Row) -> serde_json::Value {
     let mut object = match &row.status {
         Ok(status) => json!(status),
-        Err(why) => json!({"state": "unreachable", "detail": why}),
+        Err(why) => json!({"state": row.silence(), "detail": why}),
     };
     let Operator { name, contact } = &row.node.operator;
     object["validator"] = json!(row.id);

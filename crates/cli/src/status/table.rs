@@ -38,6 +38,20 @@ pub struct Row {
     pub quota_percent: Option<u32>,
 }
 
+/// Why a row has no status, if that says nothing of its node.
+pub const NOT_ASKED: &str = "it was not asked";
+
+impl Row {
+    fn is_unknown(&self) -> bool {
+        self.status.as_ref().is_err_and(|why| why == NOT_ASKED)
+    }
+
+    /// Its state if it has no status.
+    pub fn silence(&self) -> &'static str {
+        if self.is_unknown() { "unknown" } else { "unreachable" }
+    }
+}
+
 /// It ends with a warning if fewer than `agree` of the rows are those of mirrors that keep up.
 pub fn table(rows: &[Row], cluster: &Cluster, agree: Option<usize>) -> String {
     let charters = cluster.charters();
@@ -74,7 +88,7 @@ fn cells(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Cells {
         return [
             id,
             name,
-            "unreachable".into(),
+            row.silence().into(),
             ordered,
             retrieved,
             lag,
@@ -131,7 +145,7 @@ fn notes(row: &Row, charters: &[Arc<Charter>], epoch: u64) -> Vec<String> {
             || it.keys_used_twice.contains(&row.id.0.into())
     };
     if !row.node.operator.contact.is_empty()
-        && (is_at_quota || row.status.as_ref().map_or(true, is_troubled))
+        && (is_at_quota || row.status.as_ref().map_or(!row.is_unknown(), is_troubled))
     {
         notes.push(format!("call {}", row.node.operator.contact));
     }

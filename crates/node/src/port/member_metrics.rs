@@ -23,7 +23,10 @@ impl fmt::Debug for Members {
 impl Collector for Members {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let overview = (self.0)();
-        encode_mirrors(&mut encoder, &overview)?;
+        // A shard hears no mirror but its own.
+        if !overview.own_status().is_some_and(|it| it.shard) {
+            encode_mirrors(&mut encoder, &overview)?;
+        }
         let (Some(own), members) = (overview.own_status(), &overview.members) else {
             return Ok(());
         };

@@ -292,3 +292,25 @@ fn charters_give_a_mirror_its_first_shard_replace_that_and_take_the_last_away() 
     market.assert_served_by(4);
     until("it repairs its log", || market.cluster.logged(4).contains("repaired the whole log"));
 }
+
+#[test]
+fn no_status_or_metric_speaks_of_nodes_that_its_source_does_not_hear() {
+    let mut cluster = Cluster::created_with_shards(4, 2, 1);
+    cluster.start_all();
+    let states = |via: &str| {
+        let said = cluster.run(&["status", "--json", "--via", via], b"").stdout;
+        let rows: Vec<serde_json::Value> = serde_json::from_slice(&said).unwrap_or_default();
+        Vec::from_iter(rows.iter().map(|it| format!("{} {}", it["node"], it["state"])))
+    };
+    let shard = format!("http://127.0.0.1:{}", cluster.client_port(6));
+    until("the shard shows only itself", || states(&shard) == [r#"6 "mirroring""#]);
+    until("the other's shard is unknown", || states("4").contains(&r#"7 "unknown""#.into()));
+    assert!(cluster.get(4, "/metrics").1.contains("tidelog_mirrors_needed"));
+    assert!(!cluster.get(6, "/metrics").1.contains("tidelog_mirrors_needed"));
+
+    cluster.change_charter(&["--remove-shard=shard-6"]);
+    let own = || json(&cluster, 6, "/v1/status").1;
+    until("it has left", || own()["membership"] == "left");
+    until("it hears nobody", || own()["detail"].to_string().contains("does not hear"));
+    assert_eq!(own()["stalled_ms"], 0);
+}
