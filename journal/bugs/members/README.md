@@ -17,6 +17,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A full disk at a handover revived retired keys](unstored-proof-revives-retired-keys.md)
 - [A full list of clients kept a leaver's client in](crowded-list-kept-a-leaver.md)
 - [A gateway's handovers outgrew a gRPC answer](handovers-outgrow-a-grpc-answer.md)
+- [A leaver answered 504 to transactions that it had refused](a-leaver-left-refused-transactions-in-doubt.md)
 - [A leaver logged transactions twice](leaver-logged-twice.md)
 - [A leaver that slept through its handover looked damaged](leaver-missed-the-blocks-that-it-skipped.md)
 - [A leaver that slept through the cut-over never handed on](a-leaver-slept-through-the-cut-over.md)

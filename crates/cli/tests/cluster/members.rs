@@ -204,3 +204,32 @@ pub fn approve_a_successor_of_1(cluster: &Cluster) {
     cluster.ok(&["charter", "enrol", "bank", &peer, &client]);
     approve(cluster, &["--seat", "1=bank.member"], &founders(cluster));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaver_refuses_or_saves_every_transaction_that_is_posted_during_its_handover() {
+    let cluster = Cluster::running(4);
+    approve_a_successor_of_1(&cluster);
+    let url = format!("http://127.0.0.1:{}/v1/transactions", cluster.client_port(1));
+    let post = |poster| {
+        let (url, client) = (url.clone(), reqwest::Client::new());
+        tokio::spawn(async move {
+            let mut taken = Vec::new();
+            for text in (0..).map(|number| format!("<{poster} {number}>")) {
+                let answer = client.post(&url).body(text.clone()).send().await.unwrap();
+                match answer.status().as_u16() {
+                    200 | 504 => taken.push(text),
+                    _ if answer.text().await.unwrap().contains("does not list") => break,
+                    _ => {}
+                }
+            }
+            taken
+        })
+    };
+    let posters = Vec::from_iter((0..40).map(post));
+    cluster.ok(&["charter", "submit", "next.charter", "approvals"]);
+    let taken = futures::future::try_join_all(posters).await.unwrap().concat();
+    until("all that it has not refused is in the log", || {
+        let log = cluster.log(0).concat();
+        taken.iter().all(|it| log.contains(it))
+    });
+}

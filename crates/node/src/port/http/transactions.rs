@@ -147,12 +147,16 @@ async fn settle(
     let room = permit.room(1, transaction.len())?;
     services.submissions.submit(&mailbox, 0, vec![transaction], room).await?;
     drop(mailbox);
+    // Even a leaver's orderer accepts or refuses it, and only a refusal lets it go to another validator.
+    let mut notice = notices.recv().await;
     loop {
-        // A validator that loses its seat may have had the transaction ordered first.
-        let notice = services.epochs.while_member(async { Ok(notices.recv().await) }).await;
-        match notice.ok().flatten().ok_or(Rejection::Timeout)? {
+        match notice.ok_or(Rejection::Timeout)? {
             Notice::Refused(_, why) => return Err(why),
-            Notice::Accepted { .. } => {}
+            Notice::Accepted { .. } => {
+                // A validator that loses its seat may have it ordered first, or hands it on.
+                let next = services.epochs.while_member(async { Ok(notices.recv().await) });
+                notice = next.await.ok().flatten();
+            }
             Notice::Settled(settled) => return Ok(settled),
             Notice::Ordered(slot, places) => {
                 // It is in the log, so a failure must not say that nothing was done.
