@@ -10,7 +10,11 @@ Leaders get twice their time while processors are overloaded. Slow processors ar
 
 ## Fix
 
-The doubled time also holds for the 10 s after an overload. So a leader that dies just then is replaced about a second later.
+The doubled time also holds for the 10 s after an overload.
+
+## Cost
+
+A leader that dies in those 10 s is replaced about a second later.
 
 ## Test
 
