@@ -401,6 +401,7 @@ fn setup(config: &Config, epochs: &Epochs) -> Option<Setup> {
         signer: epochs.last_signer()?,
         keychain: Some(epochs.keychain()),
         tuning: config.file.ordering,
+        is_hasty: false,
         seed: rand::random(),
     })
 }

@@ -119,6 +119,8 @@ pub(crate) struct Clock {
     /// The last reading, and the orderer's time then.
     reading: Option<(ClockReading, Duration)>,
     pub memory: Option<ClockMemory>,
+    /// See [`Setup::is_hasty`](crate::Setup::is_hasty).
+    pub is_hasty: bool,
     /// What each peer has last named, and how old that was at most when it came.
     named: BTreeMap<ValidatorId, (Anchor, Duration)>,
     /// The peers that have answered a ping in this run, with a time or without.
@@ -269,9 +271,14 @@ impl Clock {
         (self.believes && !self.is_outvoted).then_some(self.wall)
     }
 
-    /// The timestamp for transactions. They can never get an earlier one, so a guess will not do.
+    /// The timestamp for transactions. They can never get an earlier one, so a guess will not do,
+    /// and at a founding they wait for the first block that the clock can be compared with.
     pub fn for_transactions(&self) -> Option<Timestamp> {
-        self.believed().filter(|_| !self.is_guessing)
+        self.believed().filter(|_| !self.is_guessing && !self.awaits_first_time())
+    }
+
+    pub fn awaits_first_time(&self) -> bool {
+        !self.is_hasty && self.memory.is_none() && self.head_time == Timestamp::NONE
     }
 
     /// Whether there is no such timestamp for another reason than that the peers have yet to answer.

@@ -51,6 +51,8 @@ pub struct Shape {
     pub hands_over: bool,
     /// Whether a random history sets clocks, and lets the true time leap (rule T4).
     pub has_wrong_clocks: bool,
+    /// See [`tidelog_protocol::Setup::is_hasty`]. No real validator is.
+    pub is_hasty: bool,
 }
 
 impl Shape {
@@ -78,6 +80,7 @@ impl Shape {
             has_witnesses: false,
             hands_over: false,
             has_wrong_clocks: false,
+            is_hasty: true,
         }
     }
 

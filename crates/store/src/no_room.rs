@@ -3,6 +3,9 @@
 //! The stores are opened on a view of the disk whose changes stay in memory, and there the oldest segment
 //! of the log, or else of the chunks, is put in the real archive. The real manifest is then overwritten in place,
 //! which takes no room, and only then is the segment deleted.
+//!
+//! An unordered chunk would have to be copied, so its segment must stay. Later ones are then archived
+//! and emptied. The start takes that for a loss, and its search finds all those chunks in the archive.
 
 use std::sync::Arc;
 
@@ -16,6 +19,7 @@ use crate::{
     disk::{Files, ScratchDisk},
     format::{Manifest, note, segment_path},
     log::{self, Closed},
+    reserve,
 };
 
 /// Moves one segment to the archive if a budget calls for that, and says whether it did.
@@ -26,7 +30,7 @@ pub(crate) fn free_a_segment(
 ) -> bool {
     let full = FullDisk { disk, archive, settings, files: Files::new(disk.clone()) };
     // Whatever stops these, the want of room is what the operator must hear of.
-    full.thin().unwrap_or(false) || full.evict().unwrap_or(false)
+    [FullDisk::thin, FullDisk::evict, FullDisk::empty].iter().any(|it| it(&full).unwrap_or(false))
 }
 
 struct FullDisk<'a> {
@@ -68,6 +72,30 @@ impl FullDisk<'_> {
             note::write(&self.files, &Manifest::<Progress>::path(chunks::FOLDER), &manifest)?;
         }
         Ok(is_deleted)
+    }
+
+    /// It frees as much as a reserve has at once, since no later view would be free of losses.
+    fn empty(&self) -> Result<bool> {
+        let (mut paths, mut bytes) = (Vec::new(), 0);
+        let is_archived = self.settings.owner().renew_in_place(&self.files)?
+            && self.in_a_view(|view| {
+                for plan in view.chunks.plan_emptying(view.blocks()) {
+                    let (segment, ordered) = plan?;
+                    view.packs.access.claim()?;
+                    view.packs.secure(&Upload::of(Section::Spilled, &ordered))?;
+                    let path = segment_path(chunks::FOLDER, segment);
+                    bytes += self.files.size(&path)?;
+                    paths.push(path);
+                    if bytes >= reserve::MOST_BYTES {
+                        break;
+                    }
+                }
+                Ok(bytes > 0)
+            })?;
+        for path in paths.iter().filter(|_| is_archived) {
+            self.files.truncate(path, 0)?;
+        }
+        Ok(is_archived)
     }
 
     /// Deletes the first segment in `folder` if `archive` says, given a view of the stores, that it may go.

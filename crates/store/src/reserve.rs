@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::{Result, disk::Files};
 
 /// Enough for a copy of one segment, a pack that is made from another, and the journal.
-const MOST_BYTES: u64 = 50_000_000;
+pub(crate) const MOST_BYTES: u64 = 50_000_000;
 /// The reserve grows in such steps with the stores, since a start copies no more than they hold.
 const STEP_BYTES: u64 = 1_000_000;
 /// Enough to write down that a segment is deleted.

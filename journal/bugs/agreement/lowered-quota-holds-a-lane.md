@@ -25,3 +25,7 @@ The mesh also charges the first batch's chunks to the new rate (M5), which the s
 
 ## Cost
 A lane that uses its half takes twice as long to get its whole rates back.
+
+## Why that stays
+We tried again to find a rule. The expected failure asks a voter that has just started to pass 40,000 transactions within 20 s, at a quota of 100 a second. The test of the bound on liars forbids it to get more than 20,200 ahead.
+Both give the voter the same inputs, so no rule passes both. The wait is not for good: it is twice the time that the new quota takes for that batch.

@@ -25,6 +25,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A leaver's damaged note saved a transaction twice](leavers-damaged-note-saved-twice.md)
 - [A leaver's piece lost its mark at a restart, and was logged twice](piece-lost-its-mark.md)
 - [A lost or unreadable copy of the handovers stopped the cluster](unread-handovers-stopped-the-cluster.md)
+- [A lying leaver could end a member's generations again and again](short-leases-ended-generations.md)
 - [A member did not start without its old charter file](member-needed-its-charter-file.md)
 - [A member with an IPv6 address did not listen there](ceremony-ipv6.md)
 - [A mirror's token went to the firm that got a new seat](mirrors-token-goes-to-a-new-seat.md)

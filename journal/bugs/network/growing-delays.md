@@ -17,24 +17,26 @@ The answer still has to name that request and its question (R10), and is checked
 An answer for blocks could still be timed to come in the pause between two rounds, where it was dropped. Since [the next peer is asked while one has stalled](../agreement/search-that-waited-for-a-dead-peer.md), long rounds have no such pause.
 `it_does_so_though_each_late_answer_comes_at_the_worst_moment` shows that. Its scheduler delivered only in those pauses, so it now also delivers once the time has grown eightfold. It still fails on the earlier code. An independent review found it as strict against that bug, but on the present code its last delivery comes at no chosen moment.
 
-## What is left
-By reasoning, a scheduler that picks the moment of each late answer can still have the one open request spent, each time, on what that peer does not have.
-To close that, each peer needs a fair queue of all late questions, in bounded memory, which was not built. A fast-forward also drops the answers to an earlier attempt with another target,
+## What that left
+By reasoning, a scheduler that picks the moment of each late answer could still have the one open request spent, each time, on what that peer does not have.
+A fast-forward also drops the answers to an earlier attempt with another target,
 which matters only if no peer still has the decisions. And real connections end after a long silence, with all that was under way.
 
-`a_late_answer_about_each_wanted_batch_counts_in_the_end_however_it_is_timed` plays that scheduler, and is expected to fail. To keep several late requests for each peer only makes it need several such slots.
+`a_late_answer_about_each_wanted_batch_counts_in_the_end_however_it_is_timed` plays that scheduler. To keep several late requests for each peer only makes it need several such slots.
 
-## A fair queue, which was tried and not kept
+## A fair queue, which was first rejected
 We gave each peer a queue of the different questions that were cancelled while its one late request was open. When that was answered, the oldest was asked again, with no deadline. That took about ten lines.
 The test's nine answers were then about the slots 0, 0, 1, 1, 0, 1, 0, 1 and 0, where all had been about slot 0. The queue held at most three questions, and the five stories still passed.
 
-It would have ended the expected failure, and not the bug:
+We then thought that it would end the expected failure, and not the bug:
 
 - A control connection ends after about 10 s of silence, and takes the others with it. The test's answers are 260 s or more apart. Whoever controls the network can end each connection first, and the queue's request with it.
 - It needs no bound only in that test. Questions differ in their slots and form, so each late round can add some. With a bound, the scheduler again chooses which get a place.
 - It gets one answer for each round trip. The first about slot 1 came after 891 s, and where each round trip doubles the time so far, so does each place in the queue.
 
-A real fix must let requests outlast their connections, which changes the protocol.
+The queue has since been built, because none of these holds against progress. A network that keeps ending connections delivers no messages, and stops agreement too.
+The bound is 16 questions for each peer, and the one about the latest slot gives way. So the earliest wanted slot always has a place, whatever the scheduler does, and then so has the next. And slow is still better than never.
+The test failed without the queue, and is now a plain one. The fast-forward is as it was.
 
 ## Cost
 Each peer may hold one of its 16 requests, with the credit for it, until it answers, reconnects or is no longer needed. That answer may be a duplicate. The wire is unchanged.

@@ -6,5 +6,7 @@
 
 **Cause.** A trace of that seed on c7995528 shows that barriers did pass, one every 15 to 41 s, which is one or two bursts of the log. A follower asks for one barrier at a time, and the history had left it a queue of earlier ones. The awaited barrier stood behind them.
 
-**A real mirror has no such queue.** Its client port has one barrier open, which all waiting reads share, and gives a read up after 10 s. So a current read there waits for two barriers at most, and nothing was changed.
-A history can still fail in this way, since the simulator hands the follower each read by itself.
+**Fix.** A real mirror's client port has one barrier open, which all waiting reads share, so only the simulator could fill that queue. The follower now cannot have one either.
+It keeps the barrier that it is asking for and the newest, and refuses any that the newest displaces. So a current read waits for two barriers at most, whoever drives the follower.
+
+**Test.** `the_newest_barrier_waits_for_one_other_however_many_came_before_it`.

@@ -48,3 +48,8 @@ To have all download on one peer's word would let any liar make those that only 
 **An attempt that was not kept.** Every validator retrieved the log up to its confirmed end, which f liars alone cannot raise. The expected failure then passed. Of the other stories of legacy slots and of only voting, just the one that asserts the wait failed.
 But each validator that only votes would download the whole old log at its next upgrade, in every such cluster, to spare a few a withheld cue. With [a false end](a-legacy-end-that-fell.md) it would download more still.
 It could be narrowed to the time in which peers name different releases. That was not tried.
+
+## How it ended
+
+Releases are gone, and every validator now retrieves all legacy slots (H11), as in that attempt. So any q sound validators have the verdict, whoever has heard of the release.
+`a_release_that_only_a_few_have_heard_of_holds_up_no_new_disk` shows it. The proofs listed the gap in Lemma 28 for a while longer, by oversight.

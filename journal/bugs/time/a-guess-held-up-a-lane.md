@@ -17,7 +17,7 @@ We weighed sealing an accepted batch again with the peers' time, but that could 
 
 ## What it costs
 
-When nearly all machines boot after an outage of over a minute, plain transactions are refused until the first block. A payment brings that at once, and an idle log in about 10 s. A founder's fast clock can still hold up its lane, since the log then has no time to compare it with.
+When nearly all machines boot after an outage of over a minute, plain transactions are refused until the first block. A payment brings that at once, and an idle log in about 10 s. At a founding the log has no time to compare a clock with, which needed [a fix of its own](a-founders-fast-clock-held-up-its-lane.md).
 
 ## Test
 

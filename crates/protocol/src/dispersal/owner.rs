@@ -16,8 +16,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use tidelog_core::{
     Batch, BatchId, Beat, BlockNumber, Commitment, Digest, DropReason, Encoding, FullBlock,
-    Generation, Header, HeaderPart, Lease, Pages, Parked, PayerHeader, Quota, Slot, Thresholds,
-    Timestamp, Tip, ValidatorId, View,
+    Generation, Header, HeaderPart, Lease, NodeId, Pages, Parked, PayerHeader, Quota, Slot,
+    Thresholds, Timestamp, Tip, ValidatorId, View,
 };
 
 use super::carried::{CarriedQueue, can_get_votes};
@@ -49,6 +49,9 @@ pub(crate) struct Owner {
     closed_to_restarts: Option<Generation>,
     /// Whether batches that it has forgotten could still be ordered, at the last look.
     may_have_forgotten: bool,
+    /// The shortest lease that it takes from each leaver whose piece has expired here. That doubles
+    /// each time, so a liar can end only few generations (rule H14).
+    least_leases: BTreeMap<NodeId, u64>,
 }
 
 struct Sealed {
@@ -193,6 +196,7 @@ impl Owner {
             launched: BatchId { generation, ..BatchId::default() },
             closed_to_restarts: None,
             may_have_forgotten: false,
+            least_leases: BTreeMap::new(),
         };
         owner.note_passed(cx, head);
         owner.charter = owner.live().filter_map(|it| it.signed.header.charter()).last();
@@ -432,9 +436,15 @@ impl Owner {
                 sealed.passed.get_or_insert(head.block.number);
             }
         }
-        if self.chain().any(|it| cx.is_expiring(&it.nonce, head.block.number)) {
+        let expired = self.chain().find(|it| cx.is_expiring(&it.nonce, head.block.number));
+        if let Some(Lease { leaver, .. }) = expired.and_then(|it| Lease::of(&it.nonce)) {
+            self.least_leases.insert(leaver, self.least_lease(leaver).saturating_mul(2));
             self.leave_generation(cx, self.generation);
         }
+    }
+
+    fn least_lease(&self, leaver: NodeId) -> u64 {
+        self.least_leases.get(&leaver).copied().unwrap_or(Lease::LEAST_BLOCKS)
     }
 
     /// The oldest skipped block that may hold an own batch. After a fast-forward, a batch behind
@@ -474,12 +484,15 @@ impl Owner {
     }
 
     /// Leaves a generation that would wait for a time which the clock has since taken back, or for
-    /// an empty batch whose time the peers have outvoted (rule T1).
+    /// one that the peers have outvoted, unless it has transactions of this validator's (rule T1).
     pub fn leave_if_far_ahead(&mut self, cx: &mut Context) {
         let holds_up = |header: &Header| {
-            header.timestamp().is_some_and(|it| {
-                cx.clock.is_far_ahead(it) || (header.length == 0 && cx.clock.is_outvoted(it))
-            })
+            // A validator that believes its clock would carry the same batch again at once.
+            let may_go =
+                header.length == 0 || (header.payer().is_some() && cx.clock.known().is_none());
+            header
+                .timestamp()
+                .is_some_and(|it| cx.clock.is_far_ahead(it) || (may_go && cx.clock.is_outvoted(it)))
         };
         if self.chain().any(holds_up) {
             self.leave_generation(cx, self.generation);
@@ -614,12 +627,15 @@ impl Owner {
         let timestamp =
             cx.clock.for_transactions().or_else(|| void?.timestamp().or(head.block.time()));
         if timestamp.is_none() && least > 0 {
-            return None;
+            // Only a leader gives the block of an opening a time, and any tick brings one.
+            let ticks = cx.clock.awaits_first_time() && !self.has_unordered();
+            return ticks.then(|| self.seal_tick(cx, head, head.block.beat()))?.map(Launch::Sealed);
         }
         if void.is_none()
             && let Some((batch, Barrier { ticket, nonce })) = self.pending.take_whole()
         {
-            if cx.has_expired(&nonce, head.block.number.plus(Lease::LEAST_BLOCKS)) {
+            let least = Lease::of(&nonce).map_or(0, |it| self.least_lease(it.leaver));
+            if cx.has_expired(&nonce, head.block.number.plus(least)) {
                 cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
                 return Some(Launch::Dropped);
             }

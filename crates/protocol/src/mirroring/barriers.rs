@@ -8,18 +8,16 @@ use std::time::Duration;
 
 use tidelog_core::{Digest, NodeId, Slot, Thresholds, ValidatorId, ValidatorSet, merkle};
 
-use crate::step::{Event, Refusal, Ticket};
+use crate::step::{Event, Ticket};
 use crate::timer::Timer;
 use crate::wire::SharedBarrier;
 
-/// How many barriers may wait. The client port asks for one at a time.
-const WAITING: usize = 16;
 /// After this long, twice as many validators are asked.
 const ASK_AGAIN: Duration = Duration::from_secs(2);
 
 pub(super) struct Barriers {
     thresholds: Thresholds,
-    /// Only the first is being asked for.
+    /// The one that is being asked for, and the newest. The client port asks for one at a time.
     waiting: VecDeque<(Ticket, Digest)>,
     /// Each validator's last answer, until the block with its slot has come.
     answers: BTreeMap<ValidatorId, SharedBarrier>,
@@ -38,12 +36,11 @@ impl Barriers {
         Self { thresholds, waiting, answers, next, width: 1, ask_at }
     }
 
-    pub fn add(&mut self, ticket: Ticket, challenge: Digest) -> Result<(), Refusal> {
-        if self.waiting.len() >= WAITING {
-            return Err(Refusal::Overloaded);
-        }
+    /// Returns the barrier that this one displaces, so that none waits for more than one other.
+    pub fn add(&mut self, ticket: Ticket, challenge: Digest) -> Option<Ticket> {
+        let displaced = self.waiting.remove(1).map(|(ticket, _)| ticket);
         self.waiting.push_back((ticket, challenge));
-        Ok(())
+        displaced
     }
 
     /// Asks again at once, since requests and answers are dropped between two epochs.
@@ -86,5 +83,24 @@ impl Barriers {
         self.ask_at = timer.now + ASK_AGAIN;
         timer.reached(self.ask_at);
         Some((challenge, asked))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_newest_barrier_waits_for_one_other_however_many_came_before_it() {
+        let (mut barriers, challenge) = (Barriers::new(NodeId(9), Thresholds::of(4)), Digest::ZERO);
+        (0..10).for_each(|it| _ = barriers.add(Ticket(it), challenge));
+        for expected in [0, 9].map(Ticket) {
+            let answer = SharedBarrier { slot: Slot(0), index: 0, path: Vec::new() };
+            barriers.handle_answer(ValidatorId(0), answer);
+            let passed = barriers.check(Slot(1), |_| Some(challenge));
+            assert!(
+                matches!(passed, Some(Event::BarrierShared { ticket, .. }) if ticket == expected)
+            );
+        }
     }
 }

@@ -247,7 +247,8 @@ impl Ordering for Follower {
             }
             Input::Submit { ticket, .. } => refuse(ticket, Refusal::Mirror),
             Input::Barrier { ticket, nonce } => {
-                self.barriers.add(ticket, nonce).unwrap_or_else(|why| refuse(ticket, why))
+                let displaced = self.barriers.add(ticket, nonce);
+                displaced.into_iter().for_each(|it| refuse(it, Refusal::Overloaded))
             }
             Input::Prove { slot, block } => self.prove(slot, block),
             Input::Handover(handover) => self.epochs.take(handover),

@@ -54,6 +54,9 @@ pub struct Setup {
     pub tuning: Tuning,
     /// For nonces and for whom to ask. It must differ at every start.
     pub seed: u64,
+    /// Whether it stamps transactions before the log has a time, with a clock that nothing has
+    /// borne out (rule T4). That spares a test a block, but a fast clock then holds up its lane.
+    pub is_hasty: bool,
 }
 
 impl Setup {
@@ -99,6 +102,7 @@ impl Orderer {
         storage: Box<dyn Storage>,
     ) -> Result<Self, Unreadable> {
         let mut cx = Context::new(setup.verifier.clone(), setup.signer.clone(), now, setup.seed);
+        cx.clock.is_hasty = setup.is_hasty;
         let decode = |value: Bytes| codec::decode::<Record>(&value).ok();
         let decoded: Vec<_> = records.into_iter().map(decode).collect();
         let mut records_intact = decoded.iter().all(Option::is_some);

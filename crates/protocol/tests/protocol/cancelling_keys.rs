@@ -76,6 +76,7 @@ impl Cluster {
                 keychain: None,
                 tuning: Tuning::default(),
                 seed: id.into(),
+                is_hasty: true,
             };
             let disk = Disk::default();
             disk.write(&Orderer::genesis());

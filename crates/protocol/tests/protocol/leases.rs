@@ -77,3 +77,19 @@ fn a_lane_gets_past_an_expired_piece_and_seals_only_what_was_behind_it_again() {
     assert!(answers.refusal().is_some());
     assert_eq!(Vec::from_iter(answers.offered().iter().map(|it| it.root)), [behind.root]);
 }
+
+#[test]
+fn a_leaver_whose_piece_has_expired_must_give_twice_the_lease_and_no_other_must() {
+    let (mut solo, _) = take_on(Lease::LEAST_BLOCKS);
+    (0..Lease::LEAST_BLOCKS).for_each(|_| _ = solo.order(&[]));
+    solo.order(&[opening(0, 2)]);
+    solo.wait(SECOND);
+    let (head, least) = (solo.summary().block, Lease::LEAST_BLOCKS);
+    for (leaver, blocks, is_taken) in
+        [(9, 2 * least - 1, false), (9, 2 * least, true), (8, least, true)]
+    {
+        let nonce = Lease { leaver: NodeId(leaver), last: head.plus(blocks) }.nonce();
+        solo.input(Input::TakeOn { ticket: Ticket(3), batch: Batch::of(["more"]).unwrap(), nonce });
+        assert_eq!(solo.wait(SECOND).offered().iter().any(|it| it.nonce == nonce), is_taken);
+    }
+}

@@ -121,6 +121,7 @@ impl World {
             signer: if misbehaviour.is_some() { self.keys.signer(*id) } else { signer.clone() },
             keychain: keychain.clone().map(|it| it as Arc<dyn Keychain>),
             tuning: self.shape.tuning,
+            is_hasty: self.shape.is_hasty,
             seed: self.rng.random(),
         };
         let now = self.now - process.started;

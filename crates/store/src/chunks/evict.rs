@@ -165,6 +165,20 @@ impl Chunks {
         Ok(open.is_empty().then(|| (ordered, self.index.lock().progress_without(segment))))
     }
 
+    /// The same start's last resort: closed segments that have no such chunk, each with the chunks to
+    /// spill so that it can be emptied. They are read one at a time.
+    pub fn plan_emptying<'a>(
+        &'a self,
+        blocks: &'a Blocks,
+    ) -> impl Iterator<Item = Result<(u32, BTreeMap<Slot, Stored>)>> + 'a {
+        let (segments, is_crowded) = (self.segments(), self.is_crowded());
+        let closed = (segments.start..segments.end.saturating_sub(1)).filter(move |_| is_crowded);
+        closed.filter_map(move |segment| match self.sort(segment as u32, blocks, |_| Ok(false)) {
+            Ok((open, ordered)) => open.is_empty().then_some(Ok((segment as u32, ordered))),
+            Err(error) => Some(Err(error)),
+        })
+    }
+
     /// The oldest segment, which is written no more. The writer may need room to recover, so it is left alone if it can be.
     fn oldest_closed(&self) -> Result<u32> {
         match self.segments() {

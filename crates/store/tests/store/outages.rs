@@ -223,16 +223,19 @@ fn a_power_cut_at_any_write_of_a_start_that_moves_chunks_loses_none() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn chunks_leave_a_full_disk_without_a_reserve_though_the_oldest_is_unordered() {
     let (machine, store, mut history, bucket) = in_an_outage();
-    store.commit(&vote(&[history.disperse(1, 18_000)])).unwrap();
+    let unordered = history.disperse(1, 18_000);
+    store.commit(&vote(std::slice::from_ref(&unordered))).unwrap();
     while store.has_room_for_chunks() {
         add(&store, &mut history, 18_000);
     }
     drop(store);
-    let opened = without_room(&machine, &bucket)();
-    assert!(opened.is_ok(), "known issue: there is no room to copy that chunk");
+    let store = without_room(&machine, &bucket)().unwrap();
+    tidy(&store).unwrap();
+    assert!(store.has_chunk(&unordered.header) && store.has_room_for_chunks());
+    assert_has_all(&store, &history);
+    store.commit(&record("any", "thing")).unwrap();
 }
 
 #[test]

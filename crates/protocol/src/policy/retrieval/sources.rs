@@ -329,8 +329,19 @@ impl Sources {
 
     /// Cancels the overdue requests that are `meant`.
     pub fn cancel_overdue(&mut self, meant: impl Fn(Peer, &Question) -> bool) {
-        let cancelled = self.overdue.take(|peer, _, question| meant(peer, question));
-        self.actions.extend(cancelled.into_iter().map(|(peer, id, _)| Action::Cancel(peer, id)));
+        self.overdue.forget(&meant);
+        for (peer, id, _) in self.overdue.take(|peer, _, question| meant(peer, question)) {
+            self.pass_overdue_turn(peer, id);
+        }
+    }
+
+    /// Closes the overdue request `id`, and asks `peer` the next late question, with no deadline.
+    fn pass_overdue_turn(&mut self, peer: Peer, id: RequestId) {
+        self.actions.push(Action::Cancel(peer, id));
+        if let Some(question) = self.overdue.reopen(peer, self.next_id) {
+            self.actions.push(Action::Request(peer, Request { id: self.next_id, question }));
+            self.next_id.0 += 1;
+        }
     }
 
     /// Such a reply says nothing of a source's rate or distance, and does not make it trusted again.
@@ -340,7 +351,7 @@ impl Sources {
         }
         for (peer, id, question) in self.overdue.take(|peer, id, _| (peer, id) == (from, of)) {
             // It may have been repeated.
-            self.actions.push(Action::Cancel(peer, id));
+            self.pass_overdue_turn(peer, id);
             if matches!(reply, Reply::Last(_)) {
                 self.reports.push_back(Report {
                     id,

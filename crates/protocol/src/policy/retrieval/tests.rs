@@ -103,14 +103,10 @@ fn search_with_late_answers(answer_times: &[u64]) -> (Vec<u64>, Vec<Slot>) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_late_answer_about_each_wanted_batch_counts_in_the_end_however_it_is_timed() {
     let (mut worst_moments, _) = search_with_late_answers(&[]);
     worst_moments.retain(|second| *second > 300);
     let (_, answered) = search_with_late_answers(&worst_moments);
     assert!(answered.len() > 3, "its answers were held for good");
-    assert!(
-        answered.contains(&Slot(1)),
-        "known issue: all are about slot 0, which that peer may lack"
-    );
+    assert!(answered.contains(&Slot(1)), "all are about slot 0, which that peer may lack");
 }

@@ -49,8 +49,14 @@ impl Solo {
     /// A newly founded validator that has begun to vote.
     pub fn with(rules: Rules) -> Self {
         let (tuning, disk, now) = (Tuning::default(), Disk::default(), Duration::ZERO);
-        let setup =
-            Setup { verifier: verifier(rules), signer: signer(0), keychain: None, tuning, seed: 0 };
+        let setup = Setup {
+            verifier: verifier(rules),
+            signer: signer(0),
+            keychain: None,
+            tuning,
+            seed: 0,
+            is_hasty: true,
+        };
         disk.write(&Orderer::genesis());
         let (orderer, witness_hangs) = (start(&setup, now, &disk).unwrap(), false);
         let mut solo =

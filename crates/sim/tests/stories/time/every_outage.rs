@@ -100,13 +100,26 @@ fn one_fast_clock_holds_up_nothing_in_its_lane_after_any_outage() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_founder_with_a_fast_clock_holds_up_nothing_in_its_lane() {
-    let mut cluster = Cluster::of(Shape { hands_over: true, ..Shape::of(4) });
-    each(&mut cluster, ALL, Cluster::cut_power).set_clock(1, 8 * 3600);
-    each(&mut cluster, ALL, Cluster::start).submit_any(1, 100);
-    let barrier = cluster.run_for(MINUTE).read_current(1);
-    assert!(cluster.run_for(5 * SECOND).is_saved(barrier), "known issue");
+    for fast in ALL {
+        let mut cluster = Cluster::of(Shape { hands_over: true, is_hasty: false, ..Shape::of(4) });
+        each(&mut cluster, ALL, Cluster::cut_power).set_clock(fast, 8 * 3600);
+        each(&mut cluster, ALL, Cluster::start);
+        let [early, right] = [fast, (fast + 1) % 4].map(|id| cluster.submit_any(id, 100));
+        assert!(cluster.run_for(3 * SECOND).is_saved(right), "{fast} holds up another");
+        assert!(cluster.outcome(early).refused.is_some(), "{fast} leaves its client waiting");
+        let barrier = cluster.run_for(MINUTE).read_current(fast);
+        assert!(cluster.run_for(5 * SECOND).is_saved(barrier), "the lane of {fast} is held up");
+    }
+}
+
+#[test]
+fn a_founding_saves_its_first_transaction_at_once_even_without_leaders() {
+    let mut shape = Shape { is_hasty: false, ..Shape::of(4) };
+    shape.rules.leader_views = 0;
+    let mut cluster = Cluster::of(shape);
+    let request = cluster.submit_any(0, 100);
+    assert!(cluster.run_for(3 * SECOND).is_saved(request));
 }
 
 /// The two histories of the proof that this cannot be had beside the first test of this file.
