@@ -131,6 +131,10 @@ pub(crate) struct Clock {
     is_seconded: bool,
     /// Whether f + 1 peers are far behind the wall clock, and are most of all who have answered.
     is_outvoted: bool,
+    /// The time that f + 1 peers have then reached.
+    outvoted_by: Option<Timestamp>,
+    /// What the wall clock showed when this run first had a base, or shows while it has none.
+    on_trial_since: Option<Timestamp>,
     /// Whether it believes a wall clock that is far beyond the head, and that nothing bears out.
     is_guessing: bool,
     head_time: Timestamp,
@@ -181,8 +185,10 @@ impl Clock {
         let wall = Anchor { time: reading.wall, uptime: reading.uptime }.at(uptime);
         (self.wall, self.uptime) = (wall, uptime);
 
-        let behind = self.peers().filter(|it| it.most.plus(FAR_AHEAD) < wall).count();
-        self.is_outvoted = behind > env.thresholds.f.max(self.answered.len() - behind + 1);
+        self.is_outvoted = self.peers_are_far_behind(env, wall);
+        let named = self.peers().map(|it| it.least.since(Timestamp::NONE));
+        let named = reached_by_f_plus_1(env, named).map(|it| Timestamp::NONE.plus(it));
+        self.outvoted_by = named.filter(|_| self.is_outvoted);
 
         let count = Anchor { time: wall, uptime };
         let fits_the_head = is_known && head.time().is_none_or(|time| agree(time, wall));
@@ -194,6 +200,11 @@ impl Clock {
                 ((fits_the_head && has_new_time) || self.peers_name(env, wall)).then_some(count)
             }
         };
+        if is_confirmed {
+            self.on_trial_since = Some(Timestamp::NONE);
+        } else if self.memory.is_none() || self.on_trial_since.is_none_or(|it| it > wall) {
+            self.on_trial_since = Some(wall);
+        }
         if let Some(base) = base {
             self.memory = Some(ClockMemory { count, base });
         }
@@ -245,6 +256,12 @@ impl Clock {
         })
     }
 
+    /// Whether f + 1 peers are far behind `time`, and are most of all who have answered.
+    fn peers_are_far_behind(&self, env: &Env, time: Timestamp) -> bool {
+        let behind = self.peers().filter(|it| it.most.plus(FAR_AHEAD) < time).count();
+        behind > env.thresholds.f.max(self.answered.len() - behind + 1)
+    }
+
     /// The peers that have recently agreed with `time`.
     fn vouchers(&self, time: Timestamp) -> impl Iterator<Item = PeerClock> {
         self.peers().filter(move |it| it.is_recent && agree(it.least, time))
@@ -271,14 +288,16 @@ impl Clock {
         (self.believes && !self.is_outvoted).then_some(self.wall)
     }
 
-    /// The timestamp for transactions. They can never get an earlier one, so a guess will not do,
-    /// and at a founding they wait for the first block that the clock can be compared with.
+    /// The timestamp for transactions. They can never get an earlier one, so neither a guess will do
+    /// nor a clock that is [on trial](Self::is_on_trial).
     pub fn for_transactions(&self) -> Option<Timestamp> {
-        self.believed().filter(|_| !self.is_guessing && !self.awaits_first_time())
+        self.believed().filter(|_| !self.is_guessing && !self.is_on_trial())
     }
 
-    pub fn awaits_first_time(&self) -> bool {
-        !self.is_hasty && self.memory.is_none() && self.head_time == Timestamp::NONE
+    /// Whether the log has yet to come near a time that the wall clock has shown in this run. The
+    /// peers outvote a fast clock before it does.
+    pub fn is_on_trial(&self) -> bool {
+        !self.is_hasty && self.on_trial_since.is_none_or(|it| it > self.head_time.plus(FAR_AHEAD))
     }
 
     /// Whether there is no such timestamp for another reason than that the peers have yet to answer.
@@ -291,9 +310,9 @@ impl Clock {
         self.known().is_some() && !self.is_within(timestamp, FAR_AHEAD)
     }
 
-    /// Whether `timestamp` may be of a wall clock that the peers have since outvoted.
-    pub fn is_outvoted(&self, timestamp: Timestamp) -> bool {
-        self.is_outvoted && timestamp > self.head_time.plus(LARGEST_STEP)
+    /// Whether the peers outvote both the wall clock and `timestamp`, and so would long wait for it.
+    pub fn is_outvoted(&self, env: &Env, timestamp: Timestamp) -> bool {
+        self.is_outvoted && timestamp > self.head_time && self.peers_are_far_behind(env, timestamp)
     }
 
     pub fn doubt(&self) -> Option<ClockDoubt> {
@@ -308,7 +327,7 @@ impl Clock {
 
     /// The time that has surely come.
     fn earliest(&self) -> Option<Timestamp> {
-        self.known().or(self.count().min(Some(self.wall)))
+        self.known().or(self.count().or(self.outvoted_by).min(Some(self.wall)))
     }
 
     /// The time that may have come.

@@ -32,6 +32,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Entries got past the carrier's wait for the time](the-carriers-hold-had-holes.md)
 - [False ticks added up in a stall](false-ticks-added-up-in-a-stall.md)
 - [Full chunk stores used up the voters' wait for the time](full-chunk-stores-used-up-the-wait-for-time.md)
+- [One fast clock after a boot stopped the log beside a dead validator](a-fast-clock-beside-a-dead-validator.md)
 - [Slow views outlasted the wait for a cut with the ticks](slow-views-outlasted-the-wait-for-a-cut.md)
 - [Small steps of a quorum's clocks added up without end](small-steps-added-up.md)
 - [Small steps of the clocks lifted the wait for the time](small-steps-lift-the-wait-for-time.md)

@@ -83,6 +83,9 @@ impl CarriedQueue {
         self.drop_where(cx, why, |cx, batch| {
             batch.header.part.context.is_some_and(|it| !cx.clock.is_within(it.timestamp, FAR_AHEAD))
         });
+        self.drop_where(cx, DropReason::Unavailable, |cx, batch| {
+            batch.header.part.context.is_some_and(|it| cx.clock.is_outvoted(&cx.env, it.timestamp))
+        });
     }
 
     /// Drops what waits for a client that has gone.

@@ -487,12 +487,10 @@ impl Owner {
     /// one that the peers have outvoted, unless it has transactions of this validator's (rule T1).
     pub fn leave_if_far_ahead(&mut self, cx: &mut Context) {
         let holds_up = |header: &Header| {
-            // A validator that believes its clock would carry the same batch again at once.
-            let may_go =
-                header.length == 0 || (header.payer().is_some() && cx.clock.known().is_none());
-            header
-                .timestamp()
-                .is_some_and(|it| cx.clock.is_far_ahead(it) || (may_go && cx.clock.is_outvoted(it)))
+            let may_go = header.length == 0 || header.payer().is_some();
+            header.timestamp().is_some_and(|it| {
+                cx.clock.is_far_ahead(it) || (may_go && cx.clock.is_outvoted(&cx.env, it))
+            })
         };
         if self.chain().any(holds_up) {
             self.leave_generation(cx, self.generation);
@@ -627,8 +625,8 @@ impl Owner {
         let timestamp =
             cx.clock.for_transactions().or_else(|| void?.timestamp().or(head.block.time()));
         if timestamp.is_none() && least > 0 {
-            // Only a leader gives the block of an opening a time, and any tick brings one.
-            let ticks = cx.clock.awaits_first_time() && !self.has_unordered();
+            // A tick brings a block with a new time, even in an idle log that has no leaders.
+            let ticks = cx.clock.is_on_trial() && !self.has_unordered();
             return ticks.then(|| self.seal_tick(cx, head, head.block.beat()))?.map(Launch::Sealed);
         }
         if void.is_none()

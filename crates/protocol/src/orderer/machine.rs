@@ -54,8 +54,8 @@ pub struct Setup {
     pub tuning: Tuning,
     /// For nonces and for whom to ask. It must differ at every start.
     pub seed: u64,
-    /// Whether it stamps transactions before the log has a time, with a clock that nothing has
-    /// borne out (rule T4). That spares a test a block, but a fast clock then holds up its lane.
+    /// Whether it stamps transactions with a clock that the log has not borne out since its
+    /// start (rule T4). That spares a test a block, but a fast clock then holds up its lane.
     pub is_hasty: bool,
 }
 

@@ -370,19 +370,26 @@ fn without_a_count_it_votes_for_no_timestamp_beyond_the_logs_time() {
 }
 
 #[test]
-fn a_carrier_whose_guess_is_outvoted_gives_up_the_batch_that_holds_up_its_lane() {
-    let mut solo = started_at(noon().plus(HOUR));
-    let nonce = crate::leaders::next_ping(&mut solo);
-    [1, 2]
-        .into_iter()
-        .for_each(|id| solo.send(id, LinkMessage::Pong { nonce, clock: ClockReport::default() }));
-    let batch = signed_at(solo.wall(), 0, &[b"pay"]);
-    let digest = hand(&mut solo, STREAM, &batch);
-    assert!(news(&solo.wait(MOMENT)).contains(&CarryNews::Sealed(digest)));
-    let generation = solo.summary().generation;
-    name(&mut solo, &[1, 2], noon());
-    solo.wait(MOMENT);
-    assert!(solo.summary().generation > generation);
+fn a_carrier_that_is_outvoted_gives_up_the_batch_that_holds_up_its_lane_and_takes_no_other() {
+    for (mut solo, has_base) in
+        [(started_at(noon().plus(HOUR)), false), (stepped_to(noon().plus(50 * SECOND)), true)]
+    {
+        let nonce = crate::leaders::next_ping(&mut solo);
+        for id in [1, 2] {
+            solo.send(id, LinkMessage::Pong { nonce, clock: ClockReport::default() });
+        }
+        let batch = signed_at(solo.wall(), 0, &[b"pay"]);
+        let digest = hand(&mut solo, STREAM, &batch);
+        assert!(news(&solo.wait(MOMENT)).contains(&CarryNews::Sealed(digest)));
+        let generation = solo.summary().generation;
+        name(&mut solo, &[1, 2], noon());
+        solo.wait(MOMENT);
+        assert!(solo.summary().generation > generation && doubts(&solo) != has_base);
+
+        let batch = signed_at(solo.wall(), 1, &[b"pay"]);
+        let dropped = CarryNews::Dropped(hand(&mut solo, STREAM, &batch), DropReason::Unavailable);
+        assert_eq!(news(&solo.wait(MOMENT)), [dropped]);
+    }
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn one_fast_clock_holds_up_nothing_in_its_lane_after_any_outage() {
 
 #[test]
 fn a_founder_with_a_fast_clock_holds_up_nothing_in_its_lane() {
-    for fast in ALL {
+    for &fast in ALL {
         let mut cluster = Cluster::of(Shape { hands_over: true, is_hasty: false, ..Shape::of(4) });
         each(&mut cluster, ALL, Cluster::cut_power).set_clock(fast, 8 * 3600);
         each(&mut cluster, ALL, Cluster::start);
@@ -110,6 +110,48 @@ fn a_founder_with_a_fast_clock_holds_up_nothing_in_its_lane() {
         assert!(cluster.outcome(early).refused.is_some(), "{fast} leaves its client waiting");
         let barrier = cluster.run_for(MINUTE).read_current(fast);
         assert!(cluster.run_for(5 * SECOND).is_saved(barrier), "the lane of {fast} is held up");
+    }
+}
+
+#[test]
+fn no_clock_that_is_over_5_s_fast_accepts_a_transaction_after_any_outage_or_holds_up_its_lane() {
+    for fates in every_outage().filter(|it| it[3] != Fate::Dies) {
+        for (fast, seconds) in [(0, 20), (3, 20), (3, 50), (3, 8 * 3600)] {
+            if fates[usize::from(fast)] == Fate::RunsOn {
+                continue;
+            }
+            println!("{fates:?}, and {fast} is {seconds} s fast");
+            let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+            play_with(&mut cluster, fates, 10 * SECOND, |it| it.set_clock(fast, seconds));
+            for _ in 0..20 {
+                let request = cluster.submit_any(fast, 100);
+                assert!(cluster.run_for(SECOND / 10).outcome(request).accepted.is_none());
+            }
+            let barrier = cluster.run_for(12 * SECOND).read_current(fast);
+            assert!(cluster.run_for(2 * SECOND).is_saved(barrier), "its lane is held up");
+        }
+    }
+}
+
+#[test]
+fn a_right_clock_on_trial_delays_no_transaction_by_a_second_after_a_restart_in_an_idle_log() {
+    for idle in 0..12 {
+        let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+        let request = cluster.run_for(SECOND * idle).restart(1).submit_any(1, 100);
+        assert!(cluster.run_for(SECOND).is_saved(request), "after {idle} s");
+    }
+}
+
+#[test]
+fn one_fast_clock_after_a_boot_does_not_stop_the_log_beside_a_dead_validator() {
+    for fates in every_outage().filter(|it| it[2..] == [Fate::Boots, Fate::Dies]) {
+        println!("{fates:?}");
+        let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+        play_with(&mut cluster, fates, HOUR, |it| it.set_clock(2, 8 * 3600));
+        for at in [0, 1, 0, 1] {
+            let request = cluster.run_for(20 * SECOND).submit_any(at, 100);
+            assert!(cluster.run_for(20 * SECOND).is_saved(request));
+        }
     }
 }
 
