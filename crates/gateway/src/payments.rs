@@ -341,7 +341,7 @@ impl Payments {
         let (mut settled, mut old) = (Vec::from_iter(settled), Vec::new());
         settled.sort_unstable_by_key(|(_, record)| record.position);
         for batch in settled.chunk_by(|one, next| one.1.position.slot == next.1.position.slot) {
-            match self.reuse.age(batch[0].1, wall_clock()).await {
+            match self.reuse.age(self.application, batch[0].1, wall_clock()).await {
                 Age::Young => break,
                 age => old.extend(batch.iter().map(|(place, _)| (*place, age))),
             }
@@ -541,7 +541,7 @@ impl Payments {
         let ask = || self.patiently(Wait::Briefly, || self.driver.status(key));
         match ask().await? {
             Some(known @ Known::Settled(record)) => {
-                match self.reuse.age(record, wall_clock()).await {
+                match self.reuse.age(self.application, record, wall_clock()).await {
                     Age::Young => return Ok(known),
                     age => age.admit(self.become_current().await)?,
                 }

@@ -2,6 +2,7 @@
 //!
 //! None of this uses the folder, or a connection or a turn that a payment needs.
 
+use std::cell::OnceCell;
 use std::io::{self, BufReader, Read, Write};
 use std::sync::Arc;
 
@@ -14,9 +15,10 @@ use tidelog_listener::{Budget, Charge};
 use tidelog_verdict::{Judge, Malformed, Surroundings, Terms, Unproven, parse};
 use tokio::runtime::Handle;
 use tokio::task::{coop, spawn_blocking};
+use tokio::time::timeout;
 
 use crate::Refusal;
-use crate::budget::Upstream;
+use crate::budget::{Pool, TURN_WAIT, Turn, Upstream};
 
 /// The most that a receipt may have, to be verified here.
 pub const RECEIPT_BYTES: usize = 16_000_000;
@@ -24,11 +26,13 @@ pub const RECEIPT_BYTES: usize = 16_000_000;
 pub const VERDICT_BYTES: usize = 256_000_000;
 /// So many bytes show whether a proof is meant as a statement.
 pub const START_BYTES: usize = 64;
+/// The verdicts of all applications that have a thread. Most of the 512 are left to the disks.
+pub const THREADS: usize = 128;
 
 /// Those of one application.
-#[derive(Clone)]
 pub struct Proofs {
     pub upstream: Upstream,
+    pub threads: Arc<Pool>,
     /// Statements must be attested by these, or else by the listed mirrors.
     pub signers: Option<Signers>,
 }
@@ -72,7 +76,8 @@ impl Proofs {
         verdicts: &Arc<Budget>,
         held: impl Send + 'static,
     ) -> Result<Verdict, Refusal> {
-        let (held, runtime) = ((held, self.upstream.hold().await?), Handle::current());
+        let thread = timeout(TURN_WAIT, self.threads.take(self.upstream.application, 1)).await;
+        let (held, runtime) = ((held, thread.map_err(|_| Refusal::Busy)?), Handle::current());
         let out = Charging { text: Vec::new(), charge: verdicts.overdraw(0) };
         let judge = move || (runtime.block_on(self.judge(proof, may_stay_sealed, out)), held).0;
         let verdict = spawn_blocking(judge).await;
@@ -94,7 +99,8 @@ impl Proofs {
             accepts_retired_keys: false,
             json: true,
         };
-        let mut judge = Judge::new(client.cluster(), terms, self);
+        let judging = Judging { proofs: self, turn: OnceCell::new() };
+        let mut judge = Judge::new(client.cluster(), terms, &judging);
         match proof {
             Proof::Receipt(proof) => {
                 let judge = async {
@@ -170,15 +176,26 @@ impl Write for Charging {
     }
 }
 
-impl Surroundings for Proofs {
+/// One verdict. It takes a turn only if it must ask the nodes, which is after its upload.
+struct Judging<'a> {
+    proofs: &'a Proofs,
+    turn: OnceCell<Turn>,
+}
+
+impl Surroundings for Judging<'_> {
     const KEEPS_UP: bool = true;
 
     async fn connect(&self, _: &Cluster) -> anyhow::Result<Client> {
-        Ok(self.upstream.client.clone())
+        if self.turn.get().is_none() {
+            let mut turn = self.proofs.upstream.turn();
+            while turn.run(false, async {}).await?.is_none() {}
+            _ = self.turn.set(turn);
+        }
+        Ok(self.proofs.upstream.client.clone())
     }
 
     fn signers(&self, _: &Cluster) -> anyhow::Result<Option<Signers>> {
-        Ok(self.signers.clone())
+        Ok(self.proofs.signers.clone())
     }
 
     fn explain(error: Error) -> anyhow::Error {

@@ -152,6 +152,8 @@ pub struct Cursor {
     ahead: Ahead,
     /// From its last page's tail to the end of what it has read.
     seen: Seen,
+    /// The client's when it was opened. After another, what it has seen may be false.
+    last_refuted: Option<Slot>,
     /// Whether it has given a page since its read began.
     has_given_page: bool,
     /// When a validator last named its prefix.
@@ -267,12 +269,15 @@ impl Reads {
         let found = self.kept.lock().take(fits);
         let Some(mut cursor) = found else { return self.open(wanted, 0) };
         cursor.delivery.restart(wanted.select.from, wanted.discarded);
+        if cursor.last_refuted != self.client().last_refuted() {
+            return self.open(wanted, 0);
+        }
         (cursor.ahead.current, cursor.has_ended) = (false, false);
         cursor.review().map(|_| cursor)
     }
 
     fn can_resume(&self, cursor: &Cursor, wanted: &Wanted) -> bool {
-        cursor.turn.application() == self.upstream.application && cursor.is_at(wanted)
+        cursor.turn.application == self.upstream.application && cursor.is_at(wanted)
     }
 
     /// Fails unless this gateway finds the same as the `tail` that the application of `cursor` has
@@ -287,18 +292,21 @@ impl Reads {
         let mut known = {
             let kept = self.kept.lock();
             let cursors = kept.iter().chain([&*cursor]);
+            // An application may have been given a lie again after it has discarded that.
+            let cursors = cursors.filter(|it| it.last_refuted == self.client().last_refuted());
             let seen =
                 cursors.filter(|it| it.select.topic == cursor.select.topic).map(|it| &it.seen);
             seen.filter(|it| it.slots().contains(&from)).max_by_key(|it| it.slots().end).cloned()
         };
+        // A gateway that knows no tails may have served the pages since, and the next tail must
+        // cover those too.
+        let is_near = cursor.from.slot.minus(from.0).0 <= tails::MOST_SLOTS;
+        let end = if is_near { until.max(cursor.from.slot) } else { until };
         // What a cursor has seen may have been refuted since, so only a new read finds a difference.
         loop {
             let (began, known) =
                 ((topic.clone(), from, self.client().last_refuted()), known.take());
-            let begun = self
-                .comparisons
-                .lock()
-                .take(|it| it.began == began && it.seen.slots().end <= until);
+            let begun = self.comparisons.lock().take(|it| it.began == began);
             let comparison = begun.unwrap_or_else(|| {
                 let is_first_hand = known.is_none();
                 Comparison { began, seen: known.unwrap_or(Seen::none(from)), is_first_hand }
@@ -308,13 +316,18 @@ impl Reads {
                 self.comparisons.lock().put(self.upstream.application, bytes, it);
             });
             let read = loop {
-                let read = self.client().read_tail(topic.clone(), &mut comparison.seen, until);
+                let read = self.client().read_tail(topic.clone(), &mut comparison.seen, end);
                 if let Some(read) = cursor.turn.run(false, read).await? {
                     break read;
                 }
             };
             cursor.turn.give_back();
-            cursor.check_delivered().and(read.map_err(Refusal::from))?;
+            cursor.check_delivered()?;
+            // Those who have attested to the tail are then proven liars, and no retry could read it.
+            if read.is_err() && self.client().signers_lost_at().is_some_and(|it| it < until) {
+                break;
+            }
+            read?;
             let Comparison { mut seen, is_first_hand, .. } =
                 scopeguard::ScopeGuard::into_inner(comparison);
             if seen.digest(from..until) == digest {
@@ -326,18 +339,20 @@ impl Reads {
                 break;
             }
         }
-        tracing::error!(slot = %from, "an application has other payments from this slot on than this gateway finds, so signers have lied together with a payer");
+        tracing::error!(slot = %from, "what an application has from this slot on rests on signers that have lied together with a payer");
         Err(Refusal::Misled(from))
     }
 
     pub fn keep(&self, mut cursor: Cursor) {
         cursor.stop_reading();
+        cursor.turn = self.upstream.turn();
         self.kept.lock().put(self.upstream.application, cursor.bytes(), cursor);
     }
 
     /// A cursor that reads from `index` in the first slot that is `wanted`.
     pub fn open(&self, wanted: Wanted, index: u32) -> Result<Cursor, Refusal> {
         let (Wanted { select, payer, discarded }, client) = (wanted, self.client());
+        let last_refuted = client.last_refuted();
         let (mut delivery, from) =
             (client.delivery(&select), Position { slot: select.from, index });
         delivery.restart(slot_after(from), discarded);
@@ -354,6 +369,7 @@ impl Reads {
             from,
             ahead: Ahead::nothing(from.slot),
             seen: Seen::none(from.slot),
+            last_refuted,
             has_given_page: false,
             told_at: Instant::now(),
             has_ended: false,

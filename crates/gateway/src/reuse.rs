@@ -12,10 +12,13 @@ use tidelog_client::Client;
 use tidelog_core::{Account, Slot, Timestamp};
 use tokio::task::spawn_blocking;
 
+use crate::budget::{Application, Pool};
 use crate::folder::{Evidence, Record};
 
 /// The proof is needed from this part of a retention before its end, since the clock may be late.
 const MARGIN: u32 = 8;
+/// The reads of the folder at one time. Each goes on when its caller hangs up.
+const READS: usize = 32;
 
 /// Clones share what they know.
 #[derive(Clone)]
@@ -23,6 +26,7 @@ pub struct Reuse {
     evidence: Evidence,
     client: Client,
     account: Account,
+    reads: Arc<Pool>,
     /// The first slot that was found young, with its time. No later one is older, or has a shorter
     /// retention, so most retries need no read.
     young: Arc<Mutex<Option<(Slot, Timestamp)>>>,
@@ -30,11 +34,11 @@ pub struct Reuse {
 
 impl Reuse {
     pub fn new(evidence: Evidence, client: Client, account: Account) -> Self {
-        Self { evidence, client, account, young: Arc::default() }
+        Self { evidence, client, account, reads: Pool::new(READS), young: Arc::default() }
     }
 
     /// If a record is young, so are those in later slots.
-    pub async fn age(&self, record: Record, now: Timestamp) -> Age {
+    pub async fn age(&self, application: Application, record: Record, now: Timestamp) -> Age {
         let (slot, stated) =
             (record.position.slot, Stated::of(&self.client.cluster(), self.account));
         let is_young = |(slot, time): &(Slot, Timestamp)| {
@@ -44,8 +48,8 @@ impl Reuse {
         if self.young.lock().filter(is_young).is_some_and(|(first, _)| first <= slot) {
             return Age::Young;
         }
-        let evidence = self.evidence.clone();
-        let time = spawn_blocking(move || evidence.time(&record).ok().flatten()).await;
+        let (evidence, share) = (self.evidence.clone(), self.reads.take(application, 1).await);
+        let time = spawn_blocking(move || (evidence.time(&record).ok().flatten(), share).0).await;
         match time.ok().flatten().map(|it| it.exact()) {
             Some(Some(exact)) if is_young(&(slot, exact.time)) => {
                 *self.young.lock() = Some((slot, exact.time));

@@ -8,10 +8,15 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
+use serde::Deserialize;
 use tidelog_store::durable;
 
 /// Lines are synced without being asked for once so many bytes wait for that.
 const MOST_UNSYNCED_BYTES: usize = 1 << 20;
+/// At so many places an earlier process's lines are sampled, and so much is read at each, which
+/// holds any two lines.
+const SAMPLES: u64 = 256;
+const SAMPLE_BYTES: usize = 8192;
 
 /// How often the file has been rotated, and how much room its disk has.
 #[derive(Clone, Copy)]
@@ -61,6 +66,22 @@ impl LogFile {
             lines.iter().for_each(|it| self.unsynced.extend(*it));
         }
         Ok(())
+    }
+
+    /// Whose lines the file has: the application of each sample, with the bytes that it stands
+    /// for. A day's file is too large to read at a start.
+    pub fn sample(&self) -> impl Iterator<Item = (Option<String>, u64)> {
+        #[derive(Deserialize)]
+        struct Line {
+            application: Option<String>,
+        }
+        let length = self.file.as_ref().and_then(|it| it.metadata().ok()).map_or(0, |it| it.len());
+        (0..SAMPLES).filter_map(move |place| {
+            let mut text = [0; SAMPLE_BYTES];
+            let read = self.file.as_ref()?.read_at(&mut text, place * length / SAMPLES).ok()?;
+            let line = text[..read].split(|it| *it == b'\n').nth(1)?;
+            Some((serde_json::from_slice::<Line>(line).ok()?.application, length / SAMPLES))
+        })
     }
 
     /// `None` while no file is open, and on a file system that states no size.
@@ -139,6 +160,16 @@ mod tests {
             log.append(&[b"longer than all of the file before\n".as_slice(); 9], true).unwrap();
             assert_eq!(log.rotations, before + 1);
         }
+    }
+
+    #[test]
+    fn a_start_finds_out_whose_lines_the_file_has() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let line = |name| format!("{{\"application\":\"{name}\"}}\n");
+        fs::write(&file, line("a").repeat(9000) + &line("b").repeat(1000)).unwrap();
+        let log = LogFile::open(file.path().into()).unwrap();
+        let of_a = log.sample().filter(|it| it.0.as_deref() == Some("a")).map(|it| it.1);
+        assert!((175_000..185_000).contains(&of_a.sum::<u64>()));
     }
 
     #[test]

@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::file::LogFile;
 use super::line::now;
-use super::room::Room;
+use super::room::{Name, Room};
 use crate::budget::{self, Application, Charged, Pool, Share};
 
 /// How long a request waits for its lines to be written.
@@ -42,8 +42,21 @@ pub enum Unwritten {
     Late,
 }
 
+/// Whose lines they are.
+pub struct Owner {
+    pub application: Application,
+    pub name: Name,
+}
+
+impl Owner {
+    pub fn new(name: Name) -> Self {
+        Self { application: Application::unique(), name }
+    }
+}
+
 /// Lines that have room in the queue.
 pub struct Lines {
+    name: Name,
     text: Vec<u8>,
     _room: Share,
 }
@@ -66,27 +79,34 @@ pub struct Queue {
 impl Queue {
     /// `is_failing` is 1 while the `file` cannot be written. The `room` on its disk is kept up to date.
     pub fn start(file: LogFile, is_failing: Gauge, room: Option<Arc<Room>>) -> Self {
-        room.iter().for_each(|it| it.update(file.measure()));
+        if let Some(room) = &room {
+            room.update(file.measure());
+            file.sample().for_each(|(name, bytes)| room.add(&name.map(Into::into), bytes));
+        }
         let (appends, queue) = budget::channel();
         tokio::spawn(write(file, queue, is_failing.clone(), room));
         Self { appends, room: Pool::new(QUEUED_BYTES), is_failing }
     }
 
     /// Waits for room for `text`, but not beyond `deadline`.
-    pub async fn admit(
-        &self,
-        owner: Application,
-        text: Vec<u8>,
-        deadline: Instant,
-    ) -> Option<Lines> {
+    pub async fn admit(&self, owner: &Owner, text: Vec<u8>, deadline: Instant) -> Option<Lines> {
         let room =
-            timeout_at(deadline, self.room.take(owner, text.capacity() + APPEND_BYTES)).await;
-        Some(Lines { text, _room: room.inspect_err(|_| self.report_hang()).ok()? })
+            timeout_at(deadline, self.room.take(owner.application, text.capacity() + APPEND_BYTES))
+                .await;
+        Some(Lines {
+            name: owner.name.clone(),
+            text,
+            _room: room.inspect_err(|_| self.report_hang()).ok()?,
+        })
     }
 
     /// The same for outcomes, which cannot be turned away.
-    pub fn force(&self, owner: Application, text: Vec<u8>) -> Lines {
-        Lines { _room: self.room.overdraw(owner, text.capacity() + APPEND_BYTES), text }
+    pub fn force(&self, owner: &Owner, text: Vec<u8>) -> Lines {
+        Lines {
+            _room: self.room.overdraw(owner.application, text.capacity() + APPEND_BYTES),
+            name: owner.name.clone(),
+            text,
+        }
     }
 
     /// Queues `lines` at once. The future only waits for them, and not beyond `deadline`.
@@ -146,7 +166,12 @@ async fn write(
             let lines = resumed.iter().chain(batch.iter().map(|it| &it.lines.text));
             let must_sync = resumes || batch.iter().any(|it| it.kind == Kind::Received);
             let outcome = file.append(&Vec::from_iter(lines.map(Vec::as_slice)), must_sync);
-            room.iter().for_each(|it| it.update(file.measure()));
+            if let Some(room) = room {
+                room.update(file.measure());
+                for Append { lines, .. } in batch.iter().filter(|_| outcome.is_ok()) {
+                    room.add(&lines.name, lines.text.len() as u64);
+                }
+            }
             let has_room = || file.measure().is_none_or(|it| it.free_bytes >= lacked_bytes as u64);
             (outcome.map(|()| !was_failing || has_room()), batch, file)
         });
@@ -186,7 +211,7 @@ mod tests {
         for _ in 0..20 {
             let deadline = Instant::now() + PATIENCE;
             if let Some(lines) =
-                queue.admit(Application::unique(), vec![0; QUEUED_BYTES / 4], deadline).await
+                queue.admit(&Owner::new(None), vec![0; QUEUED_BYTES / 4], deadline).await
             {
                 assert!(
                     queue.append(lines, Kind::Received, deadline).await == Err(Unwritten::Late)

@@ -16,6 +16,9 @@ const SHARE: u64 = 8;
 /// With less room than this there is nothing to share, and a write is left to fail.
 const LEAST_BYTES: u64 = 64_000;
 
+/// That of an application. All strangers have none.
+pub type Name = Option<Arc<str>>;
+
 pub struct Room {
     state: Mutex<State>,
     /// How many applications were refused, and still would be.
@@ -28,18 +31,21 @@ struct State {
     measure: Option<Measure>,
     /// The bytes of open attempts, which may not be on the disk yet.
     promised: u64,
-    users: HashMap<Option<Arc<str>>, User>,
+    users: HashMap<Name, User>,
 }
 
 #[derive(Default)]
 struct User {
+    /// Its lines in the present file.
     bytes: u64,
+    promised: u64,
     is_refused: bool,
 }
 
 /// Room for the lines of one attempt, until this is dropped.
 pub struct Promise {
     room: Arc<Room>,
+    application: Name,
     bytes: u64,
 }
 
@@ -58,26 +64,27 @@ impl Room {
         let Some(Measure { rotations, free_bytes }) = measure else { return };
         let before = last.replace(Measure { rotations, free_bytes });
         if before.is_some_and(|it| it.rotations != rotations) {
-            users.clear();
+            users.values_mut().for_each(|it| it.bytes = 0);
         }
         // The alarm lasts until the application could write as much again as it has.
-        users
-            .values_mut()
-            .for_each(|it| it.is_refused &= 2 * it.bytes > SHARE.saturating_mul(free_bytes));
+        users.values_mut().for_each(|it| {
+            it.is_refused &= 2 * (it.bytes + it.promised) > SHARE.saturating_mul(free_bytes)
+        });
         self.refused.set(users.values().filter(|it| it.is_refused).count() as i64);
     }
 
+    /// Notes that the present file has so many more `bytes` of the `application`.
+    pub fn add(&self, application: &Name, bytes: u64) {
+        self.state.lock().users.entry(application.clone()).or_default().bytes += bytes;
+    }
+
     /// `None` if the `application` has no room for so many `bytes`.
-    pub fn promise(
-        self: &Arc<Self>,
-        application: &Option<Arc<str>>,
-        bytes: u64,
-    ) -> Option<Promise> {
+    pub fn promise(self: &Arc<Self>, application: &Name, bytes: u64) -> Option<Promise> {
         let State { measure, promised, users } = &mut *self.state.lock();
         let user = users.entry(application.clone()).or_default();
         let free_bytes = measure.map(|it| it.free_bytes).filter(|it| *it >= LEAST_BYTES);
         let left = free_bytes.map(|it| it.saturating_sub(*promised + bytes));
-        if left.is_some_and(|it| user.bytes + bytes > SHARE.saturating_mul(it)) {
+        if left.is_some_and(|it| user.bytes + user.promised + bytes > SHARE.saturating_mul(it)) {
             if !std::mem::replace(&mut user.is_refused, true) {
                 self.refused.inc();
                 let application = application.as_deref().unwrap_or_default();
@@ -88,15 +95,17 @@ impl Room {
             }
             return None;
         }
-        user.bytes += bytes;
+        user.promised += bytes;
         *promised += bytes;
-        Some(Promise { room: self.clone(), bytes })
+        Some(Promise { room: self.clone(), application: application.clone(), bytes })
     }
 }
 
 impl Drop for Promise {
     fn drop(&mut self) {
-        self.room.state.lock().promised -= self.bytes;
+        let State { promised, users, .. } = &mut *self.room.state.lock();
+        *promised -= self.bytes;
+        users.entry(self.application.clone()).or_default().promised -= self.bytes;
     }
 }
 
@@ -111,7 +120,10 @@ mod tests {
             let open = std::iter::from_fn(|| room.promise(&Some(application.into()), bytes));
             match Vec::from_iter(open.take(at_once)).len() as u64 {
                 0 => return,
-                count => disk.free_bytes -= count * bytes,
+                count => {
+                    room.add(&Some(application.into()), count * bytes);
+                    disk.free_bytes -= count * bytes;
+                }
             }
         }
     }
@@ -125,6 +137,15 @@ mod tests {
             assert!((10_000_000..11_000_000).contains(&disk.free_bytes), "{}", disk.free_bytes);
             assert!(room.is_short() && room.promise(&Some("other".into()), 8_000_000).is_some());
         }
+    }
+
+    #[test]
+    fn lines_that_were_never_written_use_up_no_share() {
+        let (room, name) = (Room::new(Gauge::default()), Some("retrier".into()));
+        room.update(Some(Measure { rotations: 0, free_bytes: 0 }));
+        (0..1000).for_each(|_| assert!(room.promise(&name, 1_000_000).is_some()));
+        room.update(Some(Measure { rotations: 0, free_bytes: 100_000_000 }));
+        assert!(room.promise(&name, 1_000_000).is_some());
     }
 
     #[test]

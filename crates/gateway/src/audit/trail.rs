@@ -16,10 +16,9 @@ use tokio::time::{Instant, timeout};
 use super::allowance::Allowance;
 use super::file::LogFile;
 use super::line::{Fate, Subject, lines};
-use super::queue::{Kind, PATIENCE, Queue, Unwritten};
+use super::queue::{Kind, Owner, PATIENCE, Queue, Unwritten};
 use super::room::{Promise, Room};
 use crate::Refusal;
-use crate::budget::Application;
 use crate::metrics::Metrics;
 
 /// One application's requests that can go on after it has hung up. Beyond those it gets 429.
@@ -43,7 +42,7 @@ struct Log {
 
 /// What one application may tie up.
 struct Share {
-    application: Application,
+    owner: Owner,
     refusals: Mutex<Allowance>,
     orphans: Arc<Budget>,
 }
@@ -79,12 +78,14 @@ impl AuditLog {
     pub async fn close(&self) {
         let Log { queue, open, .. } = &*self.0;
         open.send_modify(|it| it.is_stopping = true);
-        _ = timeout(STOP_WAIT, open.subscribe().wait_for(|it| it.attempts.is_empty()))
-            .await
-            .is_ok();
+        let all_closed =
+            async || drop(open.subscribe().wait_for(|it| it.attempts.is_empty()).await);
+        _ = timeout(STOP_WAIT, all_closed()).await;
         let left = Vec::from_iter(open.borrow().attempts.values().cloned());
         left.iter().filter_map(Weak::upgrade).for_each(|it| it.abandon());
-        let nothing = queue.force(Application::unique(), Vec::new());
+        // Other threads may be in the middle of making their last lines.
+        _ = timeout(PATIENCE, all_closed()).await;
+        let nothing = queue.force(&Owner::new(None), Vec::new());
         _ = queue.append(nothing, Kind::Received, Instant::now() + PATIENCE).await;
     }
 }
@@ -100,7 +101,7 @@ impl Trail {
     pub fn new(log: Option<AuditLog>, caller: Caller) -> Self {
         let new = || {
             Arc::new(Share {
-                application: Application::unique(),
+                owner: Owner::new(caller.name.clone()),
                 refusals: Mutex::new(Allowance::new()),
                 orphans: Budget::new(ORPHANS),
             })
@@ -176,10 +177,10 @@ impl Attempt {
         }
         let written = if valid.is_empty() {
             let lines =
-                queue.admit(share.application, text, deadline).await.ok_or(Refusal::Unrecorded)?;
+                queue.admit(&share.owner, text, deadline).await.ok_or(Refusal::Unrecorded)?;
             queue.append(lines, Kind::Refusal, deadline)
         } else {
-            queue.append(queue.force(share.application, text), Kind::Outcome, deadline)
+            queue.append(queue.force(&share.owner, text), Kind::Outcome, deadline)
         };
         subjects.forget();
         written.await.map_err(|_| Refusal::Unrecorded)
@@ -203,8 +204,7 @@ impl Subjects {
             let promise = room.promise(&self.trail.caller.name, 2 * text.len() as u64);
             _ = self.promise.set(promise.ok_or(Refusal::Rationed)?);
         }
-        let lines =
-            queue.admit(share.application, text, deadline).await.ok_or(Refusal::Unrecorded)?;
+        let lines = queue.admit(&share.owner, text, deadline).await.ok_or(Refusal::Unrecorded)?;
         let mut written = None;
         // Under that lock, so that a stop finds every attempt whose lines are queued.
         open.send_if_modified(|open| {
@@ -249,7 +249,7 @@ impl Subjects {
             let open = self.all.iter().zip(valid).filter(|it| it.1);
             let text = lines(&self.trail.caller, open.map(|(it, _)| (it, Fate::abandoned())));
             let (Log { queue, .. }, share) = self.log();
-            drop(queue.append(queue.force(share.application, text), Kind::Outcome, Instant::now()));
+            drop(queue.append(queue.force(&share.owner, text), Kind::Outcome, Instant::now()));
             self.forget();
         }
     }
@@ -268,5 +268,43 @@ impl Subjects {
 impl Drop for Subjects {
     fn drop(&mut self) {
         self.abandon();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stop_waits_for_outcomes_whose_lines_are_being_made() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let log = AuditLog::open(file.path().into(), false, &Metrics::new(true, |_| {})).unwrap();
+        let caller = Caller { name: None, address: [127, 0, 0, 1].into() };
+        let attempt = Trail::new(Some(log.clone()), caller).attempt([Subject::payment("k", b"1")]);
+        attempt.receive([true]).await.unwrap();
+
+        let (gate, runtime) =
+            (Arc::new(std::sync::Barrier::new(2)), tokio::runtime::Handle::current());
+        let makers_gate = gate.clone();
+        let maker = std::thread::spawn(move || {
+            let fate = std::iter::once_with(|| {
+                makers_gate.wait();
+                makers_gate.wait();
+                Fate::refused(axum::http::StatusCode::GONE)
+            });
+            let _entered = runtime.enter();
+            attempt.conclude(fate).now_or_never();
+        });
+        gate.wait();
+        let mut close = pin!(log.close());
+        assert!(timeout(STOP_WAIT + PATIENCE / 2, &mut close).await.is_err());
+        gate.wait();
+        maker.join().unwrap();
+        close.await;
+        assert_eq!(std::fs::read_to_string(&file).unwrap().lines().count(), 2);
     }
 }

@@ -17,6 +17,7 @@
 mod cache;
 mod outlet;
 mod pool;
+mod turn;
 mod upstream;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -27,7 +28,8 @@ use tokio::sync::mpsc;
 pub use self::cache::Cache;
 pub use self::outlet::Outlet;
 pub use self::pool::{Pool, Share};
-pub use self::upstream::{Turn, Upstream};
+pub use self::turn::{TURN_WAIT, Turn};
+pub use self::upstream::Upstream;
 use crate::Refusal;
 
 /// One credential of the port.

@@ -4,8 +4,10 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tidelog_listener::{Budget, Charge, Role};
+use tokio::time::timeout;
 
 use crate::Refusal;
+use crate::budget::TURN_WAIT;
 use crate::payments::Payments;
 use crate::proofs::VERDICT_BYTES;
 use crate::reads::Reads;
@@ -74,7 +76,8 @@ impl Rights {
 
     /// The same, and a turn among its own receipts and verdicts.
     pub async fn begin_proof(&self) -> Result<(Charge, Charge), Refusal> {
-        Ok((self.begin_read()?, self.proofs.charge(1).await))
+        let place = self.begin_read()?;
+        Ok((place, timeout(TURN_WAIT, self.proofs.charge(1)).await.map_err(|_| Refusal::Busy)?))
     }
 
     pub fn has(&self, right: Right) -> bool {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,9 +19,10 @@ use super::listener::Permit;
 use super::room::wait_for_room;
 use crate::Refusal;
 use crate::audit::AuditLog;
+use crate::budget::Pool;
 use crate::metrics::Metrics;
 use crate::payments::Payments;
-use crate::proofs::Proofs;
+use crate::proofs::{Proofs, THREADS};
 use crate::reads::Reads;
 use crate::statements::{Budgets, statement};
 
@@ -39,6 +41,7 @@ pub struct Shared {
     pub reads: Reads,
     /// Those that must attest to a statement, unless they are the listed mirrors.
     signers: Option<Signers>,
+    verdict_threads: Arc<Pool>,
     pub metrics: Metrics,
     pub audit_log: Option<AuditLog>,
     /// For probes, which no reader must hold up.
@@ -65,6 +68,7 @@ impl Shared {
             awaited: None,
             reads: Reads::new(client.clone()),
             signers,
+            verdict_threads: Pool::new(THREADS),
             metrics,
             audit_log,
             chains: client.chains(),
@@ -105,7 +109,8 @@ impl Shared {
 
     /// Its receipts and verdicts.
     pub fn proofs_of(&self, permit: &Permit) -> Proofs {
-        Proofs { upstream: self.reads_of(permit).upstream.clone(), signers: self.signers.clone() }
+        let upstream = self.reads_of(permit).upstream.clone();
+        Proofs { upstream, threads: self.verdict_threads.clone(), signers: self.signers.clone() }
     }
 
     /// Succeeds if there is proof that the log has moved in the last seconds, and a gateway that pays takes new keys.

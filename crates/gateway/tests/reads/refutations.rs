@@ -150,6 +150,38 @@ async fn the_late_check_goes_on_through_any_number_of_restarts_beside_the_liars(
 }
 
 #[tokio::test]
+async fn a_gateway_that_convicts_the_signers_of_a_tail_tells_whoever_holds_it() {
+    let request = after(&get(&serve_lie(2).await, "from=0").await);
+    let (client, gate) = misled_client(2);
+    gate.send_replace(true);
+    let url = serve(&client).await;
+    // The liars may be quicker than the honest mirror, and then mislead this gateway too.
+    let mut answer = get(&url, &request).await;
+    while answer.0 == 200 {
+        answer = get(&url, &request).await;
+    }
+    assert!(answer.0 == 409 && answer.1["slot"].as_u64() <= Some(2), "{answer:?}");
+}
+
+#[tokio::test]
+async fn a_tail_that_has_missed_some_pages_is_carried_on() {
+    let request = after(&get(&serve_lie(1).await, "from=0&limit=2").await);
+    let later = get(&serve_lie(1).await, &request.replace("from=3", "from=4")).await;
+    assert_eq!(get(&serve_truth().await, &after(&later)).await.0, 409);
+}
+
+#[tokio::test]
+async fn an_application_that_is_given_a_lie_again_after_discarding_it_is_told_again() {
+    let (client, gate) = misled_client(1);
+    let url = serve(&client).await;
+    let again = get(&url, "from=2&limit=1&discarded=2").await;
+    assert_eq!(keys(&again), ["false"]);
+    gate.send_replace(true);
+    until_refuted(&client).await;
+    assert_eq!(get(&url, &format!("{}&discarded=2", after(&again))).await.0, 409);
+}
+
+#[tokio::test]
 async fn a_tail_keeps_to_the_blocks_of_the_late_check_at_any_order_of_gateways() {
     let paid = |key: u64| batch(&key.to_string(), TOPIC, "1");
     let log = log_of((1..200).map(|key| (paid(key), paid(key))));

@@ -31,6 +31,10 @@ fn of_size(key: String, bytes: usize) -> Payment {
 /// descriptors than it has, if each had its own.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_modest_application_pays_and_reads_while_all_others_are_at_their_limits() {
+    timeout(TIMEOUT, hold_all_at_their_limits()).await.expect("a request is never answered");
+}
+
+async fn hold_all_at_their_limits() {
     let cluster = start_locked(Cluster::created_with_mirrors(4, 2), 6, "");
     let greedy = ["a", "b", "c", "d", "e", "f"];
     let list =

@@ -1,0 +1,136 @@
+//! The right of one read to have requests at nodes.
+//!
+//! While no read waits, each keeps its turn for as long as it likes. Otherwise a read closes its
+//! requests, and goes on at its next turn:
+//!
+//! - at once, if its application holds at least two turns more than one that waits;
+//! - after a page and some time, so that every turn gets further however thin the link is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Application, Pool, Share};
+use crate::Refusal;
+
+/// How long a follower keeps a turn that is awaited, and how long any other read does. That one
+/// loses what it has read ahead, and mostly ends by itself.
+const FOLLOWERS_TIME: Duration = Duration::from_millis(500);
+const READS_TIME: Duration = Duration::from_secs(5);
+/// How long a follower keeps a turn in which no page comes. That doubles each time, since the page
+/// may be on its way over a thin link.
+const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+/// How often a read looks whether it must make way, while another waits.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// How long a request waits for its first turn, unless it follows.
+pub const TURN_WAIT: Duration = Duration::from_secs(20);
+
+pub struct Turn {
+    turns: Arc<Pool>,
+    pub application: Application,
+    held: Option<Held>,
+    has_begun: bool,
+    patience: Duration,
+}
+
+struct Held {
+    share: Share,
+    since: Instant,
+    has_got_further: bool,
+}
+
+impl Turn {
+    /// For a new request, which holds none yet.
+    pub fn among(turns: Arc<Pool>, application: Application) -> Self {
+        Self { turns, application, held: None, has_begun: false, patience: FIRST_PATIENCE }
+    }
+
+    /// Waits for a turn unless it holds one, and then for a `step` of its read. That is `None` if
+    /// the turn has ended first, and the caller must then close its requests.
+    pub async fn run<F: Future>(
+        &mut self,
+        follows: bool,
+        step: F,
+    ) -> Result<Option<F::Output>, Refusal> {
+        let Self { turns, application, held, has_begun, patience } = self;
+        let turn = match held {
+            Some(turn) => turn,
+            None => {
+                let limit = if follows || *has_begun { Duration::MAX } else { TURN_WAIT };
+                let share = timeout(limit, turns.take(*application, 1)).await;
+                let share = share.map_err(|_| Refusal::Busy)?;
+                *has_begun = true;
+                held.insert(Held { share, since: Instant::now(), has_got_further: false })
+            }
+        };
+        let length = match (follows, turn.has_got_further) {
+            (true, true) => FOLLOWERS_TIME,
+            (true, false) => *patience,
+            (false, true) => READS_TIME,
+            // It fails by itself if nothing arrives.
+            (false, false) => Duration::MAX,
+        };
+        let is_over = || turn.since.elapsed() >= length && turn.share.is_awaited();
+        let end = async {
+            turns.contended().await;
+            while !(turn.share.is_unfair() || is_over()) {
+                sleep(LOOK_EVERY).await;
+                turns.contended().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = end => {}
+            outcome = step => {
+                (turn.has_got_further, *patience) = (true, FIRST_PATIENCE);
+                return Ok(Some(outcome));
+            }
+        }
+        if turn.since.elapsed() >= *patience && !turn.has_got_further {
+            *patience = patience.saturating_mul(2);
+        }
+        *held = None;
+        Ok(None)
+    }
+
+    /// Its read has closed its requests.
+    pub fn give_back(&mut self) {
+        self.held = None;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// How long a read takes for so many `pages`, each of which needs its turn for `time`.
+    async fn read(mut turn: Turn, follows: bool, mut pages: u32, time: Duration) -> Duration {
+        let began = Instant::now();
+        while pages > 0 {
+            pages -= u32::from(turn.run(follows, sleep(time)).await.unwrap().is_some());
+        }
+        began.elapsed()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn every_read_gets_its_pages_however_slow_they_are_and_a_modest_one_does_not_wait() {
+        let second = Duration::from_secs(1);
+        for (follows, time) in [(true, second / 10), (true, 100 * second), (false, second)] {
+            let (turns, [modest, one, other]) =
+                (Pool::new(8), [(); 3].map(|()| Application::unique()));
+            let turn = |application| Turn::among(turns.clone(), application);
+            let greedy =
+                [one, other].repeat(10).into_iter().map(|it| read(turn(it), follows, 30, time));
+            let all = timeout(300 * time, join_all(greedy));
+            let modest = async {
+                sleep(second / 4).await;
+                read(turn(modest), true, 20, second / 10).await
+            };
+            let (all, modest) = tokio::join!(all, modest);
+            assert!(all.is_ok() && modest <= 2 * second + 2 * LOOK_EVERY, "{time:?}: {modest:?}");
+        }
+    }
+}
