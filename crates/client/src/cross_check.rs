@@ -46,6 +46,11 @@ impl CrossCheck {
         Self { validators, topic, end, began, waited, whole, has_warned }
     }
 
+    /// Closes its request and its connections.
+    pub fn pause(&mut self) {
+        (self.whole, self.validators) = (None, self.validators.separate());
+    }
+
     /// Succeeds once `page` needs no trust in the signers, or all of them attest to it. It is the
     /// last of `reader`, and has the `slots` that no earlier page had.
     pub async fn confirm(

@@ -159,6 +159,7 @@ impl StatementWriter {
     /// on with the next line.
     pub fn pause(&mut self) {
         self.reader.interrupt();
+        self.cross_check.pause();
     }
 
     /// How many payments of the period it has so far.
