@@ -22,6 +22,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A former standby with fewer hours paid twice after its upgrade](upgraded-standby-paid-twice.md)
 - [A full folder of a lone gateway of 0.3.0 went by whatever hours it was given](lone-folder-went-by-its-own-hours.md)
 - [A full standby never learned of a lowered retention](full-standby-missed-a-lowered-retention.md)
+- [A gRPC read with a short deadline never got through its tail](grpc-compared-each-tail-anew.md)
 - [A gateway aborted at each start after its seat was removed](gateway-aborts-after-its-seat-is-removed.md)
 - [A gateway answered with the error of an abandoned download](old-error-of-an-abandoned-download.md)
 - [A gateway counted its index twice, and said 429 too early](index-counted-twice.md)
@@ -31,6 +32,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway on a backup could pay twice with no alarm](backups-that-raised-no-alarm.md)
 - [A gateway paid twice after `--keep-hours` was raised](raised-keep-hours-paid-twice.md)
 - [A gateway paid twice on an empty, old or copied folder](old-and-copied-outboxes.md)
+- [A gateway refused to verify the statement that it had made](a-days-statement-was-too-large-to-verify.md)
 - [A gateway said nothing when the log had forked](gateway-silent-on-a-fork.md)
 - [A gateway stayed full after `--disk-mb` was lowered](lowered-disk-limit-stayed-full.md)
 - [A gateway that could not pay said that it was ready](ready-but-unable-to-pay.md)
@@ -52,6 +54,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway's index outgrew the quarter that was left for it](index-outgrew-its-quarter.md)
 - [A gateway's page was too large for gRPC's libraries](pages-too-large-for-grpc.md)
 - [A home that dawdled kept its clients](home-that-dawdles.md)
+- [A large retry with a fresh deadline was never answered](large-retries-were-never-answered.md)
 - [A line that was retried by itself was paid again](line-retried-by-itself.md)
 - [A lone gateway needed the right to read after a change of keys](lone-gateway-stuck-after-new-keys.md)
 - [A lying home kept payments](homes-that-boast-and-keep.md)
@@ -119,23 +122,18 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Every local user could read a gateway's payments](everybody-could-read-the-journal.md)
 - [Fast uptimes paid a key twice](fast-uptimes-paid-a-key-twice.md)
 - [Followers stopped all payments of a gateway with one validator](followers-starved-the-lease.md)
+- [Followers took all of a gateway's descriptors, and stopped its payments](followers-took-the-descriptors.md)
 - [Keys and topics that changed on the way](keys-that-changed-on-the-way.md)
 - [Keys that 0.3.0 had paid were dropped on a guess](keys-of-0.3.0-had-no-stated-retention.md)
+- [Lines that were never written used up an application's share of the audit disk](unwritten-lines-used-up-a-share.md)
 - [Lines that were paid in another cluster were called saved](lines-paid-in-another-cluster.md)
 - [Many payees at a home that is cut off](many-payees-at-a-cut-off-home.md)
 - [Near liars passed a gateway among themselves](near-liars-passed-a-chain-around.md)
+- [No alert fired for a gateway that started without its HSM, or reached no mirror](no-alert-without-the-hsm-or-the-mirrors.md)
 - [No alert fired while a nearly full audit disk refused every list](small-line-ended-the-audit-alarm.md)
 - [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)
-- [Followers took all of a gateway's descriptors, and stopped its payments](followers-took-the-descriptors.md)
-- [Some applications' followers shut another application's reads out](followers-took-the-requests-at-nodes.md)
-- [Statements that nobody took cost a gateway gigabytes](untaken-statements-took-gigabytes.md)
-- [One application's large payments crowded another application out](large-payments-crowded-out-small-ones.md)
-- [While the folder hung, every attempt stayed in memory](a-hung-folder-kept-every-attempt.md)
-- [A large retry with a fresh deadline was never answered](large-retries-were-never-answered.md)
-- [A gateway refused to verify the statement that it had made](a-days-statement-was-too-large-to-verify.md)
-- [A gRPC read with a short deadline never got through its tail](grpc-compared-each-tail-anew.md)
-- [No alert fired for a gateway that started without its HSM, or reached no mirror](no-alert-without-the-hsm-or-the-mirrors.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
+- [One application's large payments crowded another application out](large-payments-crowded-out-small-ones.md)
 - [One application's retries filled the audit log's disk, and stopped the others](retries-filled-the-audit-disk.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)
 - [One failed write cancelled payments long before their deadline](disk-error-cancelled-early.md)
@@ -152,6 +150,9 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Refusals that were wrong: a false 422, a false 404, and a 503 for ever](wrong-refusals.md)
 - [Resent payments stalled the gateway](resent-payments-stall.md)
 - [Restarts with a wrong PIN locked the HSM's token](restarts-locked-the-hsm.md)
+- [SIGTERM left `received` lines of saved payments without an outcome](a-stop-overtook-outcome-lines.md)
+- [Some applications' followers shut another application's reads out](followers-took-the-requests-at-nodes.md)
+- [Statements that nobody took cost a gateway gigabytes](untaken-statements-took-gigabytes.md)
 - [The largest `--deadline` aborted the gateway](largest-deadline.md)
 - [The proofs of single payments filled a small gateway's disk](proofs-filled-a-gateways-disk.md)
 - [The receipt of an imported key changed between answers](imported-receipt-changed.md)
@@ -160,9 +161,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
 - [Two cleared copies of a converted outbox both paid](two-cleared-copies.md)
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
+- [Two restarts let a rationed application fill the audit disk](restarts-renewed-the-audit-ration.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)
 - [Two wrong clocks before the cut-over paid a key twice](two-wrong-clocks-before-the-cut-over.md)
 - [While the audit log's disk hung, every retry stayed in memory](hung-audit-disk-kept-every-retry.md)
+- [While the folder hung, every attempt stayed in memory](a-hung-folder-kept-every-attempt.md)
 - [With under 2 GB of room, the driver waited for every sync](a-small-disk-held-up-the-driver.md)
 - [`submit` passed over the gateway that it was given](submit-passed-over-a-named-gateway.md)
 - [`tidelog dev` made a second outbox, and paid a known key again](dev-made-a-second-outbox.md)

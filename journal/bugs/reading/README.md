@@ -12,6 +12,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A full page ended a stale read as if it were complete](full-page-hides-a-false-end.md)
 - [A gateway served pages that it had proven false](gateway-served-refuted-pages.md)
 - [A gateway stopped reading when its only mirror had dropped the last slot read](only-mirror-dropped-the-last-slot.md)
+- [A gateway that convicted the signers of a tail answered 503 for good](convicted-signers-hid-a-false-tail.md)
 - [A lagging gateway called a listed payer unknown](lagging-gateway-denied-a-payer.md)
 - [A large receipt never arrived on a thin link](large-receipts-on-a-thin-link.md)
 - [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
@@ -41,6 +42,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
 - [A stranger's denial kept a search from reading whole slots](denial-that-ended-a-search.md)
+- [A tail that had missed a page was not carried on](a-tail-that-had-missed-a-page-was-dropped.md)
 - [A true offline statement across the first handover was rejected](offline-statement-across-the-first-handover.md)
 - [A true statement stopped verifying when its mirrors were replaced](statement-needed-its-mirrors.md)
 - [A validator that had not caught up said that the log ends early](answers-before-catching-up.md)
@@ -75,6 +77,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [True answers, given just in time, held up reading](answers-just-in-time.md)
 - [Two verifiers that differed](verifiers-that-differed.md)
 - [`/v1/verify` was described with a 409 that it never gives](verify-promised-a-409.md)
+- [`discarded` let the same lie through at a restarted gateway](discarded-let-the-same-lie-through.md)
 - [`set-mirrors` locked a validator out of its cluster file](set-mirrors-changed-the-owner.md)
 - [`set-mirrors` removed nobody, in silence](set-mirrors-removed-nobody.md)
 - [`status` and an alert spoke of nodes that their source does not hear](status-spoke-of-nodes-that-it-had-not-heard.md)

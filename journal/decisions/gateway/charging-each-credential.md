@@ -29,7 +29,8 @@ The driver's own channels are exempt from the lint, since its messages only refe
 With 384 followers and a modest reader at three locked mirrors, the modest one's answered reads rose from 5 to 60 of 60. The followers that lacked a payment after 5 s fell from up to 236 to none.
 With 448 followers, the descriptors fell from all 1,024 to 62. Both were development builds on a busy machine.
 
-A turn that simply lasted half a second would never finish a page on a thin link. So a follower keeps its turn until a page has come, or else for a time that doubles.
+A turn that simply lasted half a second would never finish a page on a thin link. So a read keeps its turn until a page has come, and a follower that gets none for a time that doubles.
+At first only followers made way. Other reads then waited behind long ones, and could be refused in the middle, so those make way after 5 s.
 A paused reader says nothing while the log is idle, and would always use all that time. So a follower at the tip begins a new read instead, whose empty first page ends its wait and is given to nobody.
 
 Connections for each turn would have kept reads apart entirely, but a node with 128 listed clients allows each only about 27. So they go by credential, in eight sets.
