@@ -305,6 +305,7 @@ mod tests {
         gate.wait();
         maker.join().unwrap();
         close.await;
-        assert_eq!(std::fs::read_to_string(&file).unwrap().lines().count(), 2);
+        let lines = std::fs::read_to_string(&file).unwrap();
+        assert!(lines.contains("refused") && !lines.contains("unanswered"), "{lines}");
     }
 }
