@@ -1,5 +1,7 @@
 //! Making sure that a data folder is this [owner's](crate::owner), before anything in it is touched.
 
+use std::{fs, path::Path};
+
 use crate::{
     Error, Owner, Result,
     archive::catalogue,
@@ -13,6 +15,11 @@ use crate::{
 };
 
 impl Owner {
+    /// Whom the data `folder` names, if that can be read. The folder may be in use.
+    pub fn peek(folder: &Path) -> Option<Self> {
+        note::decode(PATH, &fs::read(folder.join(PATH)).ok()?.into()).ok()?.0
+    }
+
     /// Refuses a folder of another owner or format before anything in it is touched, and marks any
     /// other as this owner's.
     pub(crate) fn claim(self, files: &Files) -> Result<()> {

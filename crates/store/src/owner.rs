@@ -4,12 +4,10 @@
 //! a folder, at its founding or after a wipe, and its content never changes. The journal names them too, so
 //! either file alone is enough to refuse another validator.
 
-use std::{fmt, fs, path::Path};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Digest, NodeId};
-
-use crate::format::note;
 
 pub(crate) const PATH: &str = "owner";
 
@@ -20,13 +18,6 @@ pub struct Owner {
     pub cluster: Digest,
     /// The node's id in it.
     pub node: NodeId,
-}
-
-impl Owner {
-    /// Whom the data `folder` names, if that can be read. The folder may be in use.
-    pub fn peek(folder: &Path) -> Option<Self> {
-        note::decode(PATH, &fs::read(folder.join(PATH)).ok()?.into()).ok()?.0
-    }
 }
 
 impl fmt::Display for Owner {
