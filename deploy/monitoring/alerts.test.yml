@@ -308,8 +308,23 @@ tests:
           - exp_labels: { instance: bad, severity: ticket }
             exp_annotations:
               summary: "bad has something to tell"
-              description: "Such as an archive that is down, or a damaged file. `tidelog status` has its words."
+              description: "Such as an archive that is down or has gaps. `tidelog status` has its words."
               runbook: docs/runbooks/validator.md#tidelogalarm
+
+  - name: damage that was met
+    interval: 1m
+    input_series:
+      - { series: 'tidelog_damaged_files_total{instance="bad"}', values: 0x3 1x3 }
+      - { series: 'tidelog_damaged_files_total{instance="good"}', values: 0x7 }
+    alert_rule_test:
+      - alertname: TidelogMetDamage
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { instance: bad, severity: ticket }
+            exp_annotations:
+              summary: "bad has met damage"
+              description: It repairs that by itself, but its disk or its archive may be failing.
+              runbook: docs/runbooks/validator.md#tidelogmetdamage
 
   - name: a certificate that is rejected
     interval: 1m

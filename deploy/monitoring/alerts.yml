@@ -170,8 +170,16 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.instance }} has something to tell"
-          description: Such as an archive that is down, or a damaged file. `tidelog status` has its words.
+          description: Such as an archive that is down or has gaps. `tidelog status` has its words.
           runbook: docs/runbooks/validator.md#tidelogalarm
+
+      - alert: TidelogMetDamage
+        expr: increase(tidelog_damaged_files_total[1d]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has met damage"
+          description: It repairs that by itself, but its disk or its archive may be failing.
+          runbook: docs/runbooks/validator.md#tidelogmetdamage
 
       - alert: TidelogCertificateRejected
         expr: tidelog_certificate_rejected == 1

@@ -84,7 +84,7 @@ pub fn run(args: Args) -> Result<()> {
     let accounted = inspection.owed_up_to.max(left_at);
     inspection.has_unlisted_loss = shows_unlisted_loss(&inspection.records, accounted);
 
-    if inspection.is_clean() {
+    if !inspection.needs_search() {
         // A note that stays costs only a search.
         withdraw_fsck_note(disk).ok();
     }
@@ -101,6 +101,12 @@ pub fn run(args: Args) -> Result<()> {
              have to search all its data for the loss"
         }
     };
+    ensure!(
+        inspection.is_clean() || inspection.needs_search(),
+        "the bucket of {} has gaps, which stop offline reads or statements\n\
+         remedy: run it beside the validators and the other mirrors until `tidelog status` names none",
+        config.me()
+    );
     ensure!(
         !inspection.may_be_restored(),
         "{} has damaged segments, and lacks what they held unless it has given its cue \
@@ -250,6 +256,13 @@ fn describe(inspection: &Inspection, is_mirror: bool, out: &mut impl Write) -> i
             run.start,
             run.end.minus(1)
         )?;
+    }
+    for run in &inspection.unproven_slots {
+        let (first, last) = (run.start, run.end.minus(1));
+        writeln!(out, "MISSING proofs  of slots {first} to {last} in the bucket")?;
+    }
+    for epoch in &inspection.missing_handovers {
+        writeln!(out, "MISSING proof   of the end of epoch {epoch} in the bucket")?;
     }
     if inspection.has_unlisted_loss {
         writeln!(

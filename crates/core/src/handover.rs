@@ -112,7 +112,8 @@ impl Handover {
         self.proof.signatures.first().map(|ack| ack.epoch)
     }
 
-    pub(crate) fn has_its_table(&self) -> bool {
+    /// Whether its table is the one that the last block names.
+    pub fn has_its_table(&self) -> bool {
         match self.proof.block.accounts_root {
             Some(root) => root == self.accounts.root(),
             None => self.accounts == Accounts::default(),

@@ -27,6 +27,7 @@ mod refusals;
 mod reload;
 mod run;
 mod status;
+mod store_notes;
 mod vote_only;
 mod warnings;
 mod witnessing;

@@ -84,6 +84,8 @@ fn figures(mut status: Status) -> Status {
         reloads,
         quota_used_percent,
         disk_free_bytes: None,
+        damaged_files: 0,
+        warnings: 0,
         ..status
     }
 }

@@ -1,8 +1,8 @@
 //! Putting into a mirror's bucket what proves each block when every validator is off (rule U9).
 //!
 //! The acks on a new block are taken while the follower still has them. Every few seconds the other
-//! mirrors are asked for their attestations, and all that is put in one pack. Blocks that were
-//! missed, as while this mirror was down, are asked about in between, at the pace of old blocks.
+//! mirrors are asked for their attestations, and all that is put in one pack. The bucket's gaps,
+//! as from the time when this mirror was down, are filled beside that, at the pace of old blocks.
 //! Nothing waits for any of this.
 
 use std::collections::BTreeMap;
@@ -10,12 +10,12 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join, join_all, join4};
 use futures::{StreamExt, stream};
 use tidelog_core::{
     Ack, Attestation, Attester, Block, BlockNumber, FullBlock, MirrorList, NodeId, Slot, Timestamp,
 };
-use tidelog_store::{Proofs, ProvenBlock, Store};
+use tidelog_store::{Gap, Proofs, ProvenBlock, Store};
 use tokio::sync::mpsc;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
@@ -56,7 +56,10 @@ impl Prover {
     pub async fn run(self) {
         let Some(proofs) = self.store.proofs() else { return };
         let (acked, waiting) = mpsc::channel(WAITING_BLOCKS);
-        join(self.collect(proofs, acked), self.keep(proofs, waiting)).await;
+        proofs.follow(self.epochs.known().cluster.clone().into());
+        // Attestations that never come must not hold up acks, without which nothing can be read.
+        let [acks, attestations] = [Gap::Acks, Gap::Attestations].map(|it| self.fill(it));
+        join4(self.collect(proofs, acked), self.keep(proofs, waiting), acks, attestations).await;
     }
 
     /// Passes on the acks of each new block, and notes the slots of all others as unproven.
@@ -98,61 +101,97 @@ impl Prover {
             while let Ok(acked) = waiting.try_recv() {
                 new.push(acked);
             }
-            let (blocks, known) = (Vec::from_iter(new.iter().map(|it| it.0)), self.epochs.known());
-            // They come first, since acks of a later epoch prove nothing without them.
-            let handovers = known.cluster.handovers().to_vec();
-            let has_handovers = self.on_proofs(move |it| it.put_handovers(&handovers)).await;
-            if has_handovers.is_none() || self.put(new, self.hear(&blocks).await).await.is_none() {
+            let blocks = Vec::from_iter(new.iter().map(|it| it.0));
+            let is_put = self.put_handovers().await.is_some()
+                && self.put(new, self.hear(&blocks).await, Gap::Acks).await.is_some();
+            if !is_put {
                 blocks.iter().for_each(|it| proofs.note_unproven(it.first_slot..it.end_slot()));
             }
-            // Acks that cannot be stored must not take the turns of readers.
-            while has_handovers.is_some()
-                && self.store.health().archive_alarm.is_none()
-                && began.elapsed() < PERIOD
-                && self.prove_old_blocks(proofs).await.is_some()
-            {}
             sleep(PERIOD.saturating_sub(began.elapsed())).await;
         }
     }
 
-    /// Proves some of the blocks that were missed. It is `None` if there are none, or if it fails.
-    async fn prove_old_blocks(&self, proofs: &Proofs) -> Option<()> {
-        let slots = self.on_proofs(Proofs::next_unproven).await??;
-        let slots = slots.start.max(self.store.first_slot())..slots.end;
-        let end = if slots.is_empty() { Some(slots.end) } else { self.prove_some(&slots).await };
-        proofs.note_unproven(end.unwrap_or(slots.start)..slots.end);
-        end.map(drop)
+    /// These come before any proof, since acks of a later epoch prove nothing without them.
+    async fn put_handovers(&self) -> Option<()> {
+        let cluster = Arc::new(self.epochs.known().cluster.clone());
+        self.on_proofs(move |proofs| {
+            proofs.follow(cluster.clone());
+            proofs.put_handovers(cluster.handovers())
+        })
+        .await
     }
 
-    /// Proves the first blocks of `slots`, and returns where they end. A block that gets no acks is
-    /// left to the survey, so that it holds up no other.
-    async fn prove_some(&self, slots: &Range<Slot>) -> Option<Slot> {
-        let (store, Range { start, end }) = (self.store.clone(), slots.clone());
-        let read = move || {
-            let holding = |slot| Some(store.blocks().containing(slot).ok()??.block);
-            let next =
-                |block: &Block| (block.end_slot() < end).then(|| holding(block.end_slot()))?;
-            Vec::from_iter(std::iter::successors(holding(start), next).take(OLD_BLOCKS))
-        };
-        let mut blocks = spawn_blocking(read).await.ok()?;
-        // It could not yet attest to later ones itself.
-        blocks.retain(|it| it.end_slot() <= self.store.log().len());
-        let end = blocks.last()?.end_slot();
-        let (heard, known) = (self.hear(&blocks).await, self.epochs.known());
-        if self.on_proofs(move |it| it.has_unattested(start..end)).await? {
-            blocks.retain(|it| is_enough(&known, heard.get(&(it.end_slot(), known.epoch()))));
+    /// Goes through the bucket's gaps of one kind, again and again. Blocks that cannot be proven
+    /// now stay on the list, and hold up no others.
+    async fn fill(&self, gap: Gap) {
+        loop {
+            let mut from = Slot(0);
+            while !self.store.awaits_log_start()
+                && let Some(Some(slots)) = self.on_proofs(move |it| it.next_gap(gap, from)).await
+            {
+                let end = self.prove_old_blocks(gap, slots).await;
+                let Some(end) = end else { break };
+                from = end;
+            }
+            sleep(PERIOD).await;
         }
-        let ask = async |block: Block| {
-            Some((block, timeout(PATIENCE, self.port.acks_on(&block, false)).await.ok()??))
+    }
+
+    /// Proves the blocks of `slots`, and returns where they end. It is `None` if later blocks would
+    /// fail too, since the bucket takes nothing or this mirror has not come that far.
+    async fn prove_old_blocks(&self, gap: Gap, mut slots: Range<Slot>) -> Option<Slot> {
+        while !slots.is_empty() {
+            let (store, Range { start, end }) = (self.store.clone(), slots.clone());
+            let read = move || {
+                let holding = |slot| Some(store.blocks().containing(slot).ok()??.block);
+                let next =
+                    |block: &Block| (block.end_slot() < end).then(|| holding(block.end_slot()))?;
+                Vec::from_iter(std::iter::successors(holding(start), next).take(OLD_BLOCKS))
+            };
+            let mut blocks = spawn_blocking(read).await.ok()?;
+            // It could not yet attest to later ones itself.
+            let len = self.store.log().len();
+            if start >= len || blocks.first().is_some_and(|it| it.end_slot() > len) {
+                return None;
+            }
+            blocks.retain(|it| it.end_slot() <= len);
+            slots.start = match blocks.is_empty() {
+                // Its own copy of the block is lost, and will be fetched again.
+                true => start.next(),
+                false => self.prove_some(gap, blocks).await?,
+            };
+        }
+        Some(slots.start.max(slots.end))
+    }
+
+    /// Proves `blocks` up to the first that gets no acks, and returns the end of the last that it has tried.
+    async fn prove_some(&self, gap: Gap, mut blocks: Vec<Block>) -> Option<Slot> {
+        let end = blocks.last()?.end_slot();
+        let (acked, heard) = if gap == Gap::Acks {
+            join(self.old_acks(&blocks), self.hear(&blocks)).await
+        } else {
+            // Acks take the turns of readers, so they are asked for only if they would close the gap.
+            let (heard, known) = (self.hear(&blocks).await, self.epochs.known());
+            blocks.retain(|it| is_enough(&known, heard.get(&(it.end_slot(), known.epoch()))));
+            if blocks.is_empty() {
+                sleep(LOOK_AGAIN).await;
+            }
+            (self.old_acks(&blocks).await, heard)
         };
-        let acked = stream::iter(blocks.clone()).map(ask).buffered(OLD_BLOCKS_AT_ONCE);
-        let acked = acked.take_while(|it| std::future::ready(it.is_some())).collect::<Vec<_>>();
-        let acked = Vec::from_iter(acked.await.into_iter().flatten());
         let failed = blocks.get(acked.len()).map(Block::end_slot);
         if acked.is_empty() && failed.is_some() && !self.board.status().is_ready_mirror() {
             return None;
         }
-        self.put(acked, heard).await.map(|()| failed.unwrap_or(end))
+        self.put(acked, heard, gap).await.map(|()| failed.unwrap_or(end))
+    }
+
+    async fn old_acks(&self, blocks: &[Block]) -> Vec<Acked> {
+        let ask = async |block: Block| {
+            Some((block, timeout(PATIENCE, self.port.acks_on(&block, false)).await.ok()??))
+        };
+        let acked = stream::iter(blocks.to_vec()).map(ask).buffered(OLD_BLOCKS_AT_ONCE);
+        let acked = acked.take_while(|it| std::future::ready(it.is_some())).collect::<Vec<_>>();
+        acked.await.into_iter().flatten().collect()
     }
 
     /// What all mirrors attest to these rising `blocks`, as far as they say so in time. It is not verified.
@@ -191,11 +230,12 @@ impl Prover {
     }
 
     /// Stores these blocks, each with the attestations that hold for it and agree with this mirror's.
-    async fn put(&self, acked: Vec<Acked>, mut heard: Heard) -> Option<()> {
+    /// It leaves out those that would not close their `gap`.
+    async fn put(&self, acked: Vec<Acked>, mut heard: Heard, gap: Gap) -> Option<()> {
         let Some((last, acks)) = acked.last() else { return Some(()) };
         let mirrors = if epoch_of(acks) == 0 { self.mirror_list(last.time()).await } else { None };
         let (store, known, me) = (self.store.clone(), self.epochs.known(), self.me);
-        let prove = move |(block, acks): Acked| {
+        let mut prove = move |(block, acks): Acked| {
             let full = store.blocks().get(block.number).ok()??;
             let full = Arc::new(FullBlock { decision: Default::default(), ..(*full).clone() });
             let words = heard.remove(&(block.end_slot(), epoch_of(&acks))).unwrap_or_default();
@@ -212,11 +252,18 @@ impl Prover {
                     && signer.is_some_and(|it| word.is_by(&it, &*verifier, &block))
             };
             let attestations = Vec::from_iter(words.iter().copied().filter(holds));
-            let is_attested = is_enough(&known, Some(&attestations));
-            Some((ProvenBlock { full, acks, attestations, mirrors: None }, is_attested))
+            let proven = ProvenBlock { full, acks, attestations, mirrors: None };
+            let is_attested = proven.is_attested(&known.cluster, &known.charters);
+            Some((proven, is_attested))
         };
         self.on_proofs(move |proofs| {
-            let mut proven = Vec::from_iter(acked.into_iter().filter_map(prove));
+            let mut proven = Vec::new();
+            for (block, acks) in acked {
+                match prove((block, acks)) {
+                    Some(it) => proven.extend((it.1 || gap == Gap::Acks).then_some(it)),
+                    None => proofs.note_unproven(block.first_slot..block.end_slot()),
+                }
+            }
             for is_attested in [true, false] {
                 let mut part =
                     Vec::from_iter(proven.extract_if(.., |it| it.1 == is_attested).map(|it| it.0));

@@ -21,6 +21,7 @@ use crate::epochs::{Epochs, Known, Role};
 use crate::halts::Halts;
 use crate::quota_use::QuotaUse;
 use crate::reading::{LogStores, Reader, ShardStores};
+use crate::store_notes;
 use crate::{Config, overview};
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
@@ -498,7 +499,7 @@ impl StatusBoard {
             status.set_state(State::Halted);
         }
         status.stalled_ms = stalls.into_iter().max().unwrap_or_default().as_millis() as u64;
-        status.detail = details.join("; ");
+        store_notes::join(details, &mut status);
         status
     }
 
@@ -606,15 +607,12 @@ fn describe_stores(store: &Store, reader: &Reader, status: &mut Status, details:
         details
             .push(format!("it waits for the log to reach slot {}, its --from", status.first_slot));
     }
-    details.extend(health.archive_alarm);
-    // A validator that has halted for it has said so already.
-    details.extend(health.read_alarm.filter(|alarm| !details.contains(alarm)));
+    store_notes::describe(&health, status, details);
     let failed_append = reader.stores().append_failure();
     details.extend(failed_append.map(|why| format!("its download waits for the disk: {why}")));
     if health.is_searching {
         details.push("it is searching its disk and archive for what it must restore".into());
     }
-    details.extend(health.damaged_files.first().map(|file| format!("it has met damage in {file}")));
     status.chunk_store_full = !store.has_room_for_chunks();
     if status.chunk_store_full {
         details.push("its chunk store is too full to vote for new batches".into());

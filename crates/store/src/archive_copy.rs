@@ -4,7 +4,7 @@
 //! can check, and need not fit a copy that was made while the mirror ran. Nothing that it returns is
 //! verified.
 
-use std::{fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
+use std::{cell::RefCell, fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -178,36 +178,44 @@ impl ArchiveCopy {
         suffices: impl Fn(u64, usize) -> bool,
     ) -> Result<Option<ProvenBlock>> {
         let (mut found, mut failure) = (Vec::<ProvenBlock>::new(), None);
-        let epoch = |it: &ProvenBlock| it.acks.first().map_or(0, |ack| ack.epoch);
         let places = |section| (0..self.places.len()).map(move |place| (section, place));
         for (section, place) in Section::OF_PROOFS.into_iter().flat_map(places) {
-            let proven = self.block_at(place, section, slot).map_err(|it| failure = Some(it));
-            let Ok(Some(proven)) = proven else { continue };
-            let is_alike = |it: &&mut ProvenBlock| {
-                it.full.block == proven.full.block && epoch(it) == epoch(&proven)
-            };
-            match found.iter_mut().find(is_alike) {
-                Some(known) => known.add(proven),
-                None => found.push(proven),
+            let copies = self.blocks_at(place, section, slot).map_err(|it| failure = Some(it));
+            for proven in copies.unwrap_or_default() {
+                let is_alike = |it: &&mut ProvenBlock| {
+                    it.full.block == proven.full.block && it.epoch() == proven.epoch()
+                };
+                match found.iter_mut().find(is_alike) {
+                    Some(known) => known.add(proven),
+                    None => found.push(proven),
+                }
             }
         }
         let best = found.into_iter().rev().max_by_key(|it| {
             let count = it.attestations.len();
-            (suffices(epoch(it), count), epoch(it), count)
+            (suffices(it.epoch(), count), it.epoch(), count)
         });
         best.map_or_else(|| failure.map_or(Ok(None), Err), |it| Ok(Some(it)))
     }
 
-    fn block_at(&self, place: usize, section: Section, slot: Slot) -> Result<Option<ProvenBlock>> {
+    /// Every copy of the block of `slot`, since a mirror proves one again once statements need more.
+    fn blocks_at(&self, place: usize, section: Section, slot: Slot) -> Result<Vec<ProvenBlock>> {
         let first = self.find_at(place, section, slot, |frame| match frame {
             ProofFrame::First(_) => Some(slot),
             ProofFrame::Later(first) => Some(first),
         })?;
-        let holds_it = |frame| match frame {
-            ProofFrame::First(proven) if proven.full.block.contains(slot) => Some(*proven),
-            _ => None,
+        let copies = RefCell::new(Vec::new());
+        let keep = |frame| {
+            if let ProofFrame::First(proven) = frame
+                && proven.full.block.contains(slot)
+            {
+                copies.borrow_mut().push(*proven);
+            }
+            None::<()>
         };
-        first.map_or(Ok(None), |first| self.find_at(place, section, first, holds_it))
+        let outcome = first.map_or(Ok(None), |first| self.find_at(place, section, first, keep));
+        let copies = copies.into_inner();
+        if copies.is_empty() { outcome.and(Ok(copies)) } else { Ok(copies) }
     }
 
     /// What `accept` makes of the first entry of `slot` of which it makes anything.

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Where each pass goes on after a start. Without it they begin anew, so its loss is no damage.
-const PATH: &str = "copies/bookmark";
+pub(crate) const PATH: &str = "copies/bookmark";
 /// With a step every 100 ms that is a minute.
 const STEPS_BETWEEN_SAVES: u64 = 600;
 

@@ -19,8 +19,8 @@ use serde::{Serialize, de::DeserializeOwned};
 use tidelog_core::{BlockNumber, FullBlock, Slot};
 
 use crate::{
-    Archive, Disk, Error, Found, Held, Opening, Result, Settings, Store,
-    archive::name::{FOLDER_SLOTS, PackPath, Section},
+    Archive, Disk, Error, Found, Gap, Held, Opening, Result, Settings, Store,
+    archive::name::{PackPath, Section},
     blocks,
     chunks::{self, Stored},
     disk::{Files, ScratchDisk},
@@ -69,8 +69,15 @@ pub struct Inspection {
     pub packs: u64,
     /// The slots that must be fetched from peers again.
     pub damaged_slots: Vec<Range<Slot>>,
-    /// The slots that a mirror has on its disk, and that its bucket has lost.
+    /// The slots that a mirror's bucket lacks, or has without the chunks that prove them.
     pub uncopied_slots: Vec<Range<Slot>>,
+    /// The slots for whose blocks that bucket has no acks, or too few attestations.
+    pub unproven_slots: Vec<Range<Slot>>,
+    /// The epochs whose handovers it lacks.
+    pub missing_handovers: Vec<u64>,
+    /// Whether any of those gaps was not on the mirror's own list.
+    #[serde(skip)]
+    pub has_unlisted_gap: bool,
     /// The slots whose spilled chunks the archive may have lost, and that are still owed.
     pub lost_shares: Vec<Range<Slot>>,
     /// Files that are gone, or do not hold what was written to them.
@@ -91,6 +98,8 @@ impl Inspection {
             && self.missing_blocks.is_empty()
             && self.damaged_slots.is_empty()
             && self.uncopied_slots.is_empty()
+            && self.unproven_slots.is_empty()
+            && self.missing_handovers.is_empty()
             && self.lost_shares.is_empty()
             && self.damaged_files.is_empty())
     }
@@ -101,6 +110,13 @@ impl Inspection {
         let is_segment = |path: &String| path.starts_with("chunks/0") || path.starts_with("own/0");
         let rest = Self { damaged_files: Vec::new(), ..self.clone() };
         self.has_losses() && !rest.has_losses() && self.damaged_files.iter().all(is_segment)
+    }
+
+    /// Whether a start would have to search for what is wrong. It knows the gaps that it has listed.
+    pub fn needs_search(&self) -> bool {
+        let (uncopied_slots, unproven_slots, missing_handovers) = Default::default();
+        let rest = Self { uncopied_slots, unproven_slots, missing_handovers, ..self.clone() };
+        self.has_unlisted_gap || !rest.is_clean()
     }
 
     /// Whether everything was read, and is as it should be.
@@ -131,6 +147,7 @@ pub(crate) fn inspect(
     // The note is this very check's, and says nothing about the folder.
     crate::withdraw_fsck_note(scratch.clone())?;
     let (store, found) = Store::open(scratch, archive.clone(), opening)?;
+    let listed = store.losses.look(|lost| lost.gaps.clone());
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {
         records_intact: settings.me.is_mirror() || matches!(found, Found::Intact(_)),
@@ -147,7 +164,7 @@ pub(crate) fn inspect(
     inspector.try_read(store.payers_pin())?;
     inspector.try_read(store.witnesses())?;
     inspector.spilled()?;
-    let remade_proofs = inspector.proofs()?;
+    inspector.proofs()?;
     let files = Files::new(disk);
     let unmended = inspector.try_read(openings::damaged(&files))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;
@@ -156,16 +173,14 @@ pub(crate) fn inspect(
         .into_iter()
         .try_for_each(|lane| inspector.try_read(store.evidence(lane)).map(drop))?;
 
-    let (mut damaged, mut uncopied) = (RangeSet::new(), RangeSet::new());
+    let mut damaged = RangeSet::new();
     for slot in (store.log().start().0..report.slots.0).map(Slot) {
         match inspector.try_read(inspector.slot(slot))? {
             None | Some(Some(Held::Whole(_))) => {}
             Some(Some(Held::Thinned(_))) => report.thinned_slots += 1,
             Some(Some(Held::Damaged) | None) => damaged.insert(slot..slot.next()),
         }
-        if inspector.try_read(store.log().read_copy(slot))? == Some(None) {
-            uncopied.insert(slot..slot.next());
-        }
+        inspector.try_read(store.log().check_copy(slot))?;
         progress(slot.next(), report.slots);
     }
     damaged.iter().for_each(|run| store.losses.add(Loss::Slots(run.start.0..run.end.0)));
@@ -177,19 +192,29 @@ pub(crate) fn inspect(
         (report.records, report.owed_up_to) = (records.into_values().collect(), lost.restoration.0);
     }
     report.damaged_slots = damaged.into_iter().collect();
-    report.uncopied_slots = uncopied.into_iter().collect();
+    if store.log().copies_ahead() {
+        report.uncopied_slots = lost.gaps.slots(&[Gap::Batch]);
+        report.unproven_slots = lost.gaps.slots(&[Gap::Acks, Gap::Attestations]);
+        report.missing_handovers = lost.gaps[Gap::Handover].iter().cloned().flatten().collect();
+        report.has_unlisted_gap = lost.gaps.exceeds(&listed);
+    }
     report.lost_shares = lost.shares.iter().map(|run| Slot(run.start)..Slot(run.end)).collect();
     report.read_errors = inspector.read_errors.take().into_iter().collect();
-    let has_gaps = !report.damaged_slots.is_empty() || !report.missing_blocks.is_empty();
     let is_repaired = |path: &String| {
-        let of_blocks = path.starts_with("blocks/0") || path.starts_with("archive/blocks/");
-        let of_slots = path.starts_with("log/0")
-            || path.starts_with("archive/log/") && report.uncopied_slots.is_empty();
-        remade_proofs.contains(path)
-            || of_slots && report.damaged_slots.is_empty()
-            || path.starts_with("archive/spilled/") && report.lost_shares.is_empty()
-            || of_blocks && report.missing_blocks.is_empty()
-            || path.starts_with("archive/index/") && !has_gaps
+        let (has_slots, has_blocks) =
+            (report.damaged_slots.is_empty(), report.missing_blocks.is_empty());
+        // No object is ever deleted, so a damaged pack counts only while its section lacks something.
+        match path.strip_prefix("archive/").and_then(PackPath::parse).map(|it| it.section) {
+            Some(Section::Log) => has_slots && report.uncopied_slots.is_empty(),
+            Some(Section::Spilled) => report.lost_shares.is_empty(),
+            Some(Section::Blocks) => has_blocks,
+            Some(Section::Index) => has_slots && has_blocks,
+            Some(Section::Proofs | Section::Unattested) => lost.gaps[Gap::Acks].is_empty(),
+            Some(Section::Handovers) => report.missing_handovers.is_empty(),
+            None => {
+                path.starts_with("log/0") && has_slots || path.starts_with("blocks/0") && has_blocks
+            }
+        }
     };
     let damaged = BTreeSet::from_iter(store.files.damaged().into_iter().chain(unmended.clone()));
     (report.repaired_files, report.damaged_files) =
@@ -205,12 +230,6 @@ pub(crate) fn mended(files: &Files, archive: &dyn Archive, path: &str) -> Option
         Some(name) => without_flaws(name, &archive.get(name).ok()??),
         None => without_flaws(path, &files.read_whole(path).ok()??),
     }
-}
-
-/// The pack that a damaged `file` is, if that holds a mirror's proofs or handovers.
-pub(crate) fn pack_of_proofs(file: &str) -> Option<PackPath> {
-    let path = PackPath::parse(file.strip_prefix("archive/")?)?;
-    Section::OF_MIRRORS.contains(&path.section).then_some(path)
 }
 
 struct Inspector<'a> {
@@ -282,34 +301,21 @@ impl Inspector<'_> {
     fn spilled(&self) -> Result<()> {
         while self.try_read(self.store.packs.catalogue.walk_on())? == Some(true) {}
         while self.try_read(self.store.review_owed_shares())? == Some(true) {}
-        let mut left = 0..u64::MAX;
-        while !left.is_empty() {
-            self.try_read(self.store.holdings().scrub_spilled(&mut left))?;
-        }
-        Ok(())
+        self.check(Section::Spilled, 0..u64::MAX)
     }
 
-    /// Reports the packs of proofs that the archive must hold and lacks. Returns the damaged ones
-    /// for which others make up.
-    fn proofs(&self) -> Result<BTreeSet<String>> {
-        let Store { packs, proofs, files, .. } = self.store;
-        for section in Section::OF_MIRRORS {
-            for folder in 0..packs.catalogue.end(section).0.div_ceil(FOLDER_SLOTS) {
-                let inventory = self.try_read(packs.take_inventory(section, folder))?;
-                for entry in inventory.into_iter().flat_map(|it| it.missing) {
-                    files.report_damage(&format!("archive/{}", entry.path));
-                }
-            }
+    /// Reads all proofs and handovers that a mirror's bucket owes, which lists its gaps.
+    fn proofs(&self) -> Result<()> {
+        [Section::Proofs, Section::Handovers].into_iter().try_for_each(|section| {
+            self.check(section, self.store.holdings().owed(section, 0..u64::MAX)?)
+        })
+    }
+
+    fn check(&self, section: Section, mut left: Range<u64>) -> Result<()> {
+        while !left.is_empty() {
+            self.try_read(self.store.holdings().check(section, &mut left))?;
         }
-        let mut remade = BTreeSet::new();
-        for file in files.damaged() {
-            if let Some(path) = pack_of_proofs(&file)
-                && self.try_read(proofs.is_made_up(path))? == Some(true)
-            {
-                remade.insert(file);
-            }
-        }
-        Ok(remade)
+        Ok(())
     }
 
     fn blocks(&self, report: &mut Inspection) -> Result<()> {

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use crate::{
-    Disk, Result,
+    Disk, Result, copy_scrub,
     disk::Files,
     losses::{Loss, Losses},
 };
@@ -29,6 +29,8 @@ pub(crate) fn take_over(files: &Files, losses: &Losses) -> Result<()> {
         );
         losses.add(Loss::ANY_PACK);
         losses.save()?;
+        // What it has found may lie where the reading of a mirror's copies has already been.
+        files.remove(copy_scrub::PATH)?;
         remove(files)?;
     }
     Ok(())

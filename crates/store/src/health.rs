@@ -2,6 +2,8 @@
 
 use tidelog_core::{BlockNumber, Slot};
 
+use crate::GapCounts;
+
 /// How the stores are doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Health {
@@ -40,6 +42,8 @@ pub struct Health {
     pub is_in_first_pass: bool,
     /// Whether it may owe something that it has failed to read, on the disk or in the archive (rule S5).
     pub has_failed_reads: bool,
+    /// What the bucket of a mirror or a shard lacks.
+    pub gaps: GapCounts,
     /// What is wrong with the archive, if anything.
     pub archive_alarm: Option<String>,
     /// Which read of the disk or of the scrub failed and why, until it has been repeated with success.

@@ -7,7 +7,7 @@
 //! - The list of losses says below which number rows may have left, before any does.
 //! - A piece has a tag of the archive key. One that is lost or forged is a run of damaged rows.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use lru::LruCache;
@@ -19,7 +19,7 @@ use crate::{
     ArchiveKey, Result, Settings,
     archive::{name::Section, packs::Packs, upload::Upload},
     disk::Files,
-    format::{Origin, Table},
+    format::{Origin, PIECE_ROWS, Table},
     losses::Losses,
     reserve::Reserve,
 };
@@ -37,6 +37,18 @@ pub(crate) enum Kind {
 
 impl Kind {
     const COUNT: u64 = 3;
+
+    /// The table whose piece has this `place` in the archive, and the rows of that piece, counted
+    /// from the table's first. For the tree they are the leaves that complete its nodes.
+    pub fn rows_at(place: u64) -> (Self, Range<u64>) {
+        let kind = [Self::Blocks, Self::Slots, Self::Tree][(place % Self::COUNT) as usize];
+        let first = place / Self::COUNT * PIECE_ROWS;
+        match kind {
+            // So many leaves have twice as many nodes, less one for each peak.
+            Self::Tree => (kind, first / 2..(first + PIECE_ROWS) / 2 + u64::from(u64::BITS)),
+            _ => (kind, first..first + PIECE_ROWS),
+        }
+    }
 
     fn path(self) -> &'static str {
         ["blocks/index", "log/index", "log/tree"][self as usize]

@@ -8,7 +8,7 @@
 //! | `blocks` | the decided blocks, perhaps with gaps | a budget, while the archive works |
 //! | `log` | the retrieved prefix and its Merkle tree | an optional budget, and a part of the blocks' |
 //! | `catalogue` | the root of the list of the archive's packs | about a page, and 60 bytes a day |
-//! | `losses` | what is lost and not yet restored | joining neighbours |
+//! | `losses` | what is lost and not yet restored, and the gaps of a bucket | joining neighbours |
 //! | `scrub` | where the reading and the listing of all this go on after a start | one small file |
 //! | `payers` | the fingerprint of the list of payers that it has pinned | one small file |
 //! | `set-aside` | damaged files that were given up | four of each kind |
@@ -40,6 +40,7 @@ mod foreign;
 mod format;
 mod fsck;
 mod fsck_note;
+mod gaps;
 mod health;
 mod holdings;
 mod index;
@@ -53,6 +54,7 @@ mod mending;
 mod no_room;
 mod open;
 mod openings;
+mod owed;
 mod owner;
 mod payers_pin;
 mod proofs;
@@ -94,6 +96,7 @@ pub use evidence::Accused;
 pub use format::Location;
 pub use fsck::{Inspection, fsck};
 pub use fsck_note::{FSCK_NOTE, withdraw_fsck_note};
+pub use gaps::{Gap, GapCounts};
 pub use health::Health;
 pub use log::{Held, Judged, LogEntry, WholeLog};
 pub use maintenance::Maintenance;

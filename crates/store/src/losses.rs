@@ -24,6 +24,7 @@ use crate::{
     Result, Settings,
     disk::Files,
     format::{Runs, default_if_absent, note},
+    gaps::{Gap, Gaps},
 };
 
 pub(crate) const PATH: &str = "losses/list";
@@ -100,6 +101,9 @@ pub(crate) struct Lost {
     /// No loss: how many there have ever been. It shows an [old copy](crate::findings) of this list.
     #[serde(deserialize_with = "default_if_absent")]
     pub count: u64,
+    /// What the bucket of a mirror or a shard lacks.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub gaps: Gaps,
 }
 
 /// No loss: which rows of the [indexes](crate::index) may have moved to the archive.
@@ -139,6 +143,8 @@ struct Known {
     news: u64,
     /// How many [`Loss::Chunks`] there have been since the opening, or were listed then.
     chunk_losses: u64,
+    /// Whether a reading has opened a gap since [`Losses::take_news_of_gaps`].
+    has_found_gap: bool,
 }
 
 impl Losses {
@@ -154,7 +160,7 @@ impl Losses {
         let damaged = lost.chunks.iter().filter(|path| !path.ends_with("manifest"));
         damaged.for_each(|path| files.report_damage(path));
         let chunk_losses = lost.chunks.is_some().into();
-        let known = Known { chunk_losses, news: 0, lost };
+        let known = Known { chunk_losses, news: 0, has_found_gap: false, lost };
         let (saved, has_saved_search) = Default::default();
         let losses = Self { files: files.clone(), known: known.into(), saved, has_saved_search };
         // Writing it anew mends a bad copy, and leaves nothing that only the page cache remembers.
@@ -206,6 +212,32 @@ impl Losses {
         }
     }
 
+    /// Notes that the bucket may lack these `numbers`, and says whether that is news.
+    pub fn open_gap(&self, gap: Gap, numbers: Range<u64>) -> bool {
+        let lost = &mut self.known.lock().lost;
+        let first = if gap == Gap::Handover { 0 } else { lost.log_start.1.0 };
+        lost.gaps[gap].insert(numbers.start.max(first)..numbers.end)
+    }
+
+    /// Notes that the bucket has been given these `numbers`, or has given them back.
+    pub fn close_gap(&self, gap: Gap, numbers: Range<u64>) {
+        self.known.lock().lost.gaps[gap].remove(numbers);
+    }
+
+    /// Opens or closes a gap, by whether a reading has found that the bucket `has` these `numbers`.
+    pub fn note_reading(&self, gap: Gap, numbers: Range<u64>, has: bool) {
+        if has {
+            self.close_gap(gap, numbers);
+        } else if self.open_gap(gap, numbers) {
+            self.known.lock().has_found_gap = true;
+        }
+    }
+
+    /// Whether a reading has opened a gap since the last call.
+    pub fn take_news_of_gaps(&self) -> bool {
+        std::mem::take(&mut self.known.lock().has_found_gap)
+    }
+
     /// Lists shares that are owed though no new damage was met, and so begins no search.
     pub fn owe_shares(&self, slots: Range<Slot>) {
         self.known.lock().lost.shares.insert(slots.start.0..slots.end.0);
@@ -235,7 +267,8 @@ impl Losses {
 
     /// Lists everything in `found`.
     pub fn add_all(&self, found: Lost) {
-        let Lost { chunks, shares, slots, log_end, blocks, unknown, .. } = found;
+        let Lost { chunks, shares, slots, log_end, blocks, unknown, gaps, .. } = found;
+        self.strike(|lost| lost.gaps = gaps);
         let losses = chunks.map(Loss::Chunks).into_iter().chain([Loss::LogEnd(log_end)]);
         losses
             .chain(shares.iter().cloned().map(Loss::Shares))

@@ -1,9 +1,11 @@
 //! The work that the stores need in the background, in bounded pieces.
 
+use std::ops::Range;
+
 use tidelog_core::Slot;
 
 use crate::{
-    Error, Result, Store,
+    Error, Gap, Result, Store,
     archive::name::Section,
     turns::{AnyTime, Turns},
 };
@@ -58,6 +60,7 @@ impl Store {
         let has_more = match kind {
             Maintenance::StartFiles => {
                 self.watch.step(|| self.mend_start_files());
+                self.log.note_overdue_copies();
                 self.keep_findings(&mut self.bookmark_file.lock()).ok();
                 self.find_log_start()?;
                 if self.log.doubtful_end() > Slot(0)
@@ -117,7 +120,10 @@ impl Store {
                 self.note_first_pass();
                 let crowded =
                     [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
-                self.packs.access.probe(crowded.contains(&true));
+                let has_gaps = self.losses.look(|lost| !lost.gaps[Gap::Batch].is_empty());
+                self.packs
+                    .access
+                    .probe(crowded.contains(&true) || has_gaps && self.log.copies_ahead());
                 let surveyed = self.survey.step(self.holdings());
                 self.keep_bookmark().ok();
                 let moved = unless_archive(self.log.thin(&self.reserve))?
@@ -134,14 +140,26 @@ impl Store {
     }
 
     fn scrub_copies(&self, turns: &mut dyn Turns) {
-        use Section::{Handovers, Log, Proofs, Unattested};
-        let packs = &self.packs;
+        let (packs, held) = (&self.packs, self.holdings());
         if self.log.copies_ahead() && packs.access.is_readable() && packs.catalogue.is_complete() {
-            let read = |section, left: &mut _| match section {
-                Log => self.log.scrub_copy(left),
-                _ => self.proofs.scrub(section, left),
+            let read = |section, left: &mut Range<u64>| {
+                if left.end == u64::MAX {
+                    packs.forget_contents();
+                }
+                // The scrub of the archive has the slots that have left the disk.
+                let first = if section == Section::Log { self.log.thinned_below().0 } else { 0 };
+                let mut owed = held
+                    .owed(section, left.start.max(first)..left.end)
+                    .inspect_err(|_| left.end -= 1)?;
+                left.end = 0;
+                if owed.is_empty() {
+                    return Ok(0);
+                }
+                let bytes = held.check(section, &mut owed);
+                left.end = owed.end;
+                bytes
             };
-            let sections = [Log, Proofs, Unattested, Handovers];
+            let sections = [Section::Log, Section::Proofs, Section::Handovers];
             self.copy_scrub.lock().step(&self.files, turns, &sections, read);
         }
     }

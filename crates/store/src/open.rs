@@ -32,7 +32,7 @@ impl Store {
     pub(crate) fn open_once(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
-        Opening { settings, sizes }: Opening,
+        Opening { settings, sizes, cluster }: Opening,
     ) -> Result<(Self, Found)> {
         let files = Files::new(disk);
         settings.owner().claim(&files)?;
@@ -53,10 +53,10 @@ impl Store {
             chunks,
             blocks,
             log: WholeLog::open(&files, settings, packs.clone(), losses.clone())?,
+            proofs: Proofs::new(packs.clone(), losses.clone(), cluster),
             losses,
             files,
             settings,
-            proofs: Proofs::new(packs.clone()),
             packs,
             scrub: Mutex::default(),
             copy_scrub: Mutex::default(),

@@ -10,7 +10,7 @@ use crate::{
     disk::Files,
     foreign::packs_and_blocks,
     format::Segment,
-    fsck::{inspect, mended, pack_of_proofs},
+    fsck::{inspect, mended},
     losses::Losses,
     openings::{mend_closed_files, mend_marks},
     safety, upgrade,
@@ -48,22 +48,21 @@ pub fn rebuild(
         while packs.catalogue.walk_on()? {}
         packs.catalogue.publish()?;
         packs.catalogue.save()?;
+        // Reading a block whose row is lost makes it a gap, which the archive's copy then closes.
+        let mut unread = 1..blocks.archived_end();
+        while !unread.is_empty() {
+            blocks.scrub_archived(&mut unread)?;
+        }
         while blocks.adopt()? {}
     }
     let (mut inspection, lost) = inspect(disk, archive.clone(), opening, |_, _| ())?;
     losses.add_all(lost);
     losses.save()?;
-    for slots in &inspection.uncopied_slots {
-        log.copy_again(slots.start.0..slots.end.0)?;
+    let mut next = log.copies_ahead().then_some(0);
+    while let Some(from) = next {
+        next = log.fill_gap(from)?;
     }
-    for file in &inspection.damaged_files {
-        // One that is gone stays listed, and so fails each check until a start has missed it too.
-        if let Some(path) = pack_of_proofs(file)
-            && matches!(archive.get(&path.to_string()), Ok(Some(_)))
-        {
-            packs.catalogue.strike(&[path])?;
-        }
-    }
+    losses.save()?;
     if !upgrade::is_due(&files)? {
         packs.catalogue.publish()?;
         packs.catalogue.save()?;

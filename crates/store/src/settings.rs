@@ -1,7 +1,9 @@
 //! Whose store it is, and how much room it may take.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
-use tidelog_core::{Digest, NodeId, Peer, Sizes, Slot, Thresholds};
+use tidelog_core::{Cluster, Digest, NodeId, Peer, Sizes, Slot, Thresholds};
 
 use crate::{ArchiveKey, Owner};
 
@@ -41,11 +43,13 @@ pub struct Opening {
     /// The sizes that are proven elsewhere. If the store has lost its own list of them, all that has a later code would
     /// look damaged without these (rule H12).
     pub sizes: Sizes,
+    /// What a mirror holds the proofs in its bucket against. Without it, it checks no signature.
+    pub cluster: Option<Arc<Cluster>>,
 }
 
 impl From<Settings> for Opening {
     fn from(settings: Settings) -> Self {
-        Self { settings, sizes: Sizes::of(settings.thresholds.n) }
+        Self { settings, sizes: Sizes::of(settings.thresholds.n), cluster: None }
     }
 }
 

@@ -63,6 +63,7 @@ pub fn fsck_shard(
     }
     report.damaged_files.extend(missing);
     if forgets {
+        store.fill_gaps()?;
         // This saves the catalogue without the packs that have failed.
         store.maintain()?;
         // Without its note, a segment is scanned at the next start, which lists only intact frames.

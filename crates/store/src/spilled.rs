@@ -13,11 +13,7 @@ use tidelog_core::{Chunk, Header, Slot};
 
 use crate::{
     Result,
-    archive::{
-        catalogue::Entry,
-        name::{Section, slots_of_folder},
-        packs::Contents,
-    },
+    archive::{catalogue::Entry, name::Section, packs::Contents},
     chunks::Stored,
     foreign::is_of_another_log,
     holdings::Holdings,
@@ -48,25 +44,8 @@ impl Holdings<'_> {
         entries.iter().map(|it| self.check_pack(it, it.name().slots())).sum()
     }
 
-    /// Lists as lost the chunks of the packs that this `folder` of the archive should have, and has not.
-    pub fn survey_spilled(&self, folder: u64) -> Result<()> {
-        let packs = self.packs;
-        if packs.catalogue.find(Section::Spilled, slots_of_folder(folder))?.is_empty() {
-            return Ok(());
-        }
-        let mut needless = Vec::new();
-        for entry in packs.take_inventory(Section::Spilled, folder)?.missing {
-            self.check_pack(&entry, entry.name().slots())?;
-            let is_owed = |run| self.losses.look(|lost| lost.shares.overlaps(&run));
-            if !entry.slots.runs().any(is_owed) && self.has_other_shares(&entry) {
-                needless.push(entry.path);
-            }
-        }
-        packs.catalogue.strike(&needless)
-    }
-
     /// Whether each share in the pack of `entry` is excused, or is also in a place whose loss would show.
-    fn has_other_shares(&self, entry: &Entry) -> bool {
+    pub fn has_other_shares(&self, entry: &Entry) -> bool {
         let released = self.excused_below();
         entry.slots.iter().all(|slot| slot < released || self.is_made_up(slot))
     }
@@ -83,7 +62,7 @@ impl Holdings<'_> {
     /// Lists what a pack has lost, and says how large it is. Its name tells whether it has lost any
     /// slots, and then each slot of its entry that it lacks counts. While the name shows no damage,
     /// it looks no further than `doubted`, which keeps a read cheap.
-    fn check_pack(&self, entry: &Entry, doubted: Range<u64>) -> Result<u64> {
+    pub fn check_pack(&self, entry: &Entry, doubted: Range<u64>) -> Result<u64> {
         let name = entry.name();
         // An earlier program may have deleted a pack of released chunks.
         let released = self.excused_below();

@@ -367,6 +367,7 @@ impl Store {
             is_searching: lost.unknown || is_archive_in_doubt || has_unmended_files,
             is_in_first_pass,
             has_failed_reads,
+            gaps: if self.log.copies_ahead() { lost.gaps.counts() } else { Default::default() },
             archive_alarm: self.packs.access.alarm(),
             read_alarm: self.files.failed_reads.alarm().or(scrub_failure),
             damaged_files: self.files.some_damaged(),

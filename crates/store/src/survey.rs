@@ -2,7 +2,7 @@
 //!
 //! An archive can be lost, emptied, put back from a backup or swapped while the disk stays sound, and
 //! the [scrub](crate::scrub) would take days to read far enough. So the archive's folders are listed,
-//! and a slot whose pack is not among the names is lost. That takes one listing for 10,000 slots.
+//! and what it [owes](crate::owed) is checked if no listed name accounts for that. That takes one listing for 10,000 slots.
 //!
 //! After a start the validator is not sound until the survey has listed a fixed number of folders:
 //! the oldest, the newest, and some evenly between. An archive at a new location may be a copy that
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Result,
-    archive::name::{FOLDER_SLOTS, VOLUME_SLOTS},
+    archive::name::{FOLDER_SLOTS, Section, VOLUME_SLOTS},
     bookmark::Round,
     holdings::Holdings,
 };
@@ -29,6 +29,8 @@ const STEPS_BETWEEN_EARLY_LOOKS: u32 = 9;
 const STEPS_BETWEEN_LOOKS: u32 = 100;
 /// One in so many early looks is at the newest folders too, as all later ones are.
 const EARLY_LOOKS_PER_NEWEST: u64 = 10;
+const BY_SLOT_OR_BLOCK: [Section; 5] =
+    [Section::Log, Section::Spilled, Section::Blocks, Section::Proofs, Section::Unattested];
 
 #[derive(Default)]
 pub(crate) struct Survey(Mutex<Progress>);
@@ -102,11 +104,11 @@ impl Survey {
         }
         // A search reads only the volumes near a loss, and packs may be gone from any other too.
         let has_missed = held.packs.access.take_news_of_missing();
-        if has_missed
-            && held.losses.search_wanted().is_some()
-            && (has_many_volumes(held) || held.blocks.archived_end() > 0)
-            && !before.is_listing_all()
-        {
+        let is_search_too_narrow = held.losses.search_wanted().is_some()
+            && (has_many_volumes(held) || held.blocks.archived_end() > 0);
+        // A gap in a bucket begins no search at all.
+        let has_found_gap = held.losses.take_news_of_gaps();
+        if has_missed && (is_search_too_narrow || has_found_gap) && !before.is_listing_all() {
             before = Progress::default();
         }
         let after = match before.steps_to_wait.checked_sub(1) {
@@ -172,11 +174,14 @@ fn look(Progress { stage, has_looked, next, .. }: Progress, held: Holdings) -> R
         listed.extend(log.copied_end().0.checked_sub(1).map(|last| last / FOLDER_SLOTS));
     }
     for folder in listed {
-        log.survey(folder)?;
-        held.survey_spilled(folder)?;
-        held.blocks.survey(folder)?;
-        log.survey_copies(folder)?;
-        held.proofs.survey(folder, log.start())?;
+        BY_SLOT_OR_BLOCK.into_iter().try_for_each(|section| held.survey(section, folder))?;
+    }
+    // These have far fewer folders than the log, and begin at zero wherever that does.
+    for section in [Section::Index, Section::Handovers] {
+        let count = packs.catalogue.end(section).0.div_ceil(FOLDER_SLOTS);
+        if count > 0 && (with_newest || in_turn < all.start + count) {
+            held.survey(section, in_turn.saturating_sub(all.start) % count)?;
+        }
     }
     let following = Some((next + 1).max(all.start)).filter(|it| *it < folders(held).end);
     let (stage, next) = match stage {

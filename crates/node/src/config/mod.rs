@@ -294,6 +294,7 @@ impl Config {
         tidelog_store::Opening {
             settings: self.store_settings(),
             sizes: self.cluster.sizes().clone(),
+            cluster: Some(self.cluster.clone().into()),
         }
     }
 

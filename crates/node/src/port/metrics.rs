@@ -203,8 +203,18 @@ impl Collector for Snapshot {
             ),
             (
                 "alarm",
-                "1 while `tidelog status` shows a warning about it.",
-                f64::from(!status.detail.is_empty()),
+                "1 while `tidelog status` shows a warning about it, other than that it has met damage.",
+                f64::from(status.warnings > 0),
+            ),
+            (
+                "uncopied_slots",
+                "Slots whose batches its bucket lacks, although they are due.",
+                status.uncopied_slots as f64,
+            ),
+            (
+                "unproven_slots",
+                "Slots whose proofs its bucket lacks, or has with too few attestations.",
+                status.unproven_slots as f64,
             ),
         ];
         let free = |bytes| ("disk_free_bytes", "Room on its disk.", bytes as f64);
@@ -224,6 +234,7 @@ impl Collector for Snapshot {
                 status.useful_download_bytes,
             ),
             ("invalid_batches", "Batches that it marked invalid.", status.invalid_batches),
+            ("damaged_files", "Files in which it has met damage, up to 100.", status.damaged_files),
             ("halts", "How often it has halted.", status.halts),
             ("sent_bytes", "Bytes sent to peers.", status.sent_bytes),
             ("received_bytes", "Bytes received from peers.", status.received_bytes),

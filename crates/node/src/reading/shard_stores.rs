@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::entries::{entry_of, log_entry};
+use crate::store_notes;
 
 /// While a write takes longer than this, the coordinator prefers other shards.
 const SLOW_WRITE: Duration = Duration::from_millis(300);
@@ -220,7 +221,7 @@ impl ShardStores {
         (status.bytes_read, status.useful_download_bytes) = (notes.bytes_kept, notes.bytes_kept);
         (status.whole_log_bytes, status.archive_bytes) = (health.log_bytes, health.archived_bytes);
         status.disk_free_bytes = Some(health.free_bytes);
-        details.extend(health.archive_alarm.into_iter().chain(health.read_alarm));
+        store_notes::describe(&health, status, details);
         details
             .extend(notes.failure.iter().map(|(why, _)| format!("it cannot keep batches: {why}")));
         if !self.store.has_room() {

@@ -37,6 +37,7 @@ pub(super) struct Chunks {
     refuted: Option<Claim>,
     /// For how many more verdicts only the batch's own chunks will do.
     verdicts_to_pass_over: usize,
+    is_for_evidence: bool,
     has_heard_of_full_share: bool,
 }
 
@@ -52,8 +53,16 @@ impl Chunks {
     }
 
     /// The same pass for a reader or for a share, which need the chunks themselves and not a verdict (rule R8).
-    pub fn for_evidence(self, thresholds: Thresholds) -> Self {
-        Self { verdicts_to_pass_over: ROUNDS_FOR_EVIDENCE * thresholds.n, ..self }
+    pub fn for_evidence(mut self, thresholds: Thresholds) -> Self {
+        self.want_evidence(thresholds);
+        self
+    }
+
+    /// Makes it such a pass, unless it is one already.
+    pub fn want_evidence(&mut self, thresholds: Thresholds) {
+        if !mem::replace(&mut self.is_for_evidence, true) {
+            self.verdicts_to_pass_over = ROUNDS_FOR_EVIDENCE * thresholds.n;
+        }
     }
 
     /// A full share may come at one chunk a round, so a search for evidence goes on for k rounds more.

@@ -119,6 +119,10 @@ impl Holdings {
         holding: Holding,
     ) -> bool {
         let Some((_, code, chunks)) = buffer.chunks(slot) else { return true };
+        // A mirror's archive must prove each verdict to readers, and only the chunks do (rule U9).
+        if self.me.is_mirror() {
+            chunks.want_evidence(self.thresholds);
+        }
         match holding {
             Holding::Missing | Holding::Whole(_) => true,
             Holding::Chunk(chunk) => self.take_chunk(buffer, slot, source, chunk),

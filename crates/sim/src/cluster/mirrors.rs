@@ -4,15 +4,15 @@
 use std::sync::Arc;
 
 use rand::RngExt;
-use tidelog_core::{Digest, NodeId, Peer, Slot};
+use tidelog_core::{Body, Digest, NodeId, Peer, Slot};
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval::{self, Storage};
 use tidelog_protocol::{Input, Summary};
-use tidelog_store::{FolderArchive, Inspection, MemoryDisk, fsck};
+use tidelog_store::{ArchiveCopy, FolderArchive, Inspection, LogEntry, MemoryDisk, Place, fsck};
 
 use super::Cluster;
 use crate::lies::Lie;
-use crate::world::{Mirror, MirrorProcess};
+use crate::world::{Bucket, Mirror, MirrorProcess};
 use crate::{MirrorTraffic, Request};
 
 impl Cluster {
@@ -135,6 +135,32 @@ impl Cluster {
             });
         }
         self.world.audit.check_saved();
+        self
+    }
+
+    /// Lets time pass until a running mirror shows no gap, and then reads its bucket as an offline
+    /// mirror would. Every slot must prove its own verdict.
+    #[track_caller]
+    pub fn run_until_bucket_is_whole(&mut self, id: u16) -> &mut Self {
+        let end = self.run_until_mirrored().mirrored(id);
+        let bucket = Bucket::on(self.world.mirror(NodeId(id)).disk.clone());
+        let copy = || ArchiveCopy::new(vec![Place::Bucket(bucket.clone())]);
+        self.run_until("its bucket to have no gap", |it| {
+            it.mirror_stores(id).store().health().gaps.uncopied_slots == 0
+                && copy().furthest().is_ok_and(|it| it >= end)
+        });
+        let (stores, copy) = (self.mirror_stores(id), copy());
+        for slot in (stores.first_slot().0..end.0).map(Slot) {
+            let (entry, code) =
+                (stores.read(slot).expect("it is mirrored"), stores.store().sizes().at(slot));
+            let judge = |LogEntry { bytes, chunks, .. }| {
+                let body =
+                    if chunks.is_empty() { Body::Batch(bytes) } else { Body::Chunks(chunks) };
+                body.judge(code, slot, &entry.header).ok()
+            };
+            let verdict = copy.entry(slot, judge).expect("the disk works");
+            assert!(verdict == Some(entry.batch), "the bucket cannot prove slot {slot}");
+        }
         self
     }
 

@@ -10,10 +10,10 @@ use tidelog_node::ordering::{follow, stage};
 use tidelog_node::reading::LogStores;
 use tidelog_protocol::retrieval::{self, Job, Task, Transfer};
 use tidelog_protocol::{Event, Input, Ordering, Retriever, Retrieving};
-use tidelog_store::{Commit, FolderArchive, Maintenance, Settings, Store};
+use tidelog_store::{Commit, Maintenance, Settings, Store};
 
 use super::mirror_state::{Mirror, MirrorPayload, MirrorProcess, MirrorTurn};
-use super::{Happening, World};
+use super::{Bucket, Happening, World};
 
 /// How long after its disk has failed a mirror is started again.
 const RETRY: Duration = Duration::from_millis(500);
@@ -51,8 +51,9 @@ impl World {
     fn open_mirror(&self, id: NodeId) -> Option<MirrorProcess> {
         let Mirror { disk, misbehaviour, keychain, stored_epoch, .. } = self.mirror(id);
         let epoch = stored_epoch.clone().unwrap_or_else(|| Epoch::founding(&**keychain));
-        let archive = Arc::new(FolderArchive::new(disk.clone()));
+        let archive = Bucket::on(disk.clone());
         let store = Arc::new(Store::open(disk.clone(), archive, self.mirror_settings(id)).ok()?.0);
+        store.log().set_has_shards(false);
         let (follower, newest) = follow(&store, keychain.clone(), epoch.clone(), id).ok()?;
         let mut retriever = Retriever::at_mirror(epoch.verifier.clone(), id, store.log().len());
         if let Some(newest) = newest {

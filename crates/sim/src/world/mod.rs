@@ -4,6 +4,7 @@
 //! slow task, maintenance. Events happen one at a time, in an order that only the seed decides.
 
 mod alarm;
+mod bucket;
 mod epochs;
 mod gateway_state;
 mod gateways;
@@ -48,6 +49,7 @@ use crate::scheduler::Scheduler;
 use crate::truth::Truth;
 use crate::witness::Watched;
 
+pub use self::bucket::Bucket;
 pub(crate) use self::gateway_state::GatewayId;
 pub(crate) use self::host_state::Host;
 pub(crate) use self::host_state::OffDisk;

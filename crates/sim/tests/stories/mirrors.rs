@@ -54,6 +54,16 @@ fn a_mirror_reads_unclean_batches_too_while_no_validator_downloads() {
 }
 
 #[test]
+fn a_mirrors_bucket_proves_a_liars_batches_though_validators_offer_their_verdicts() {
+    let mut cluster = Cluster::of(Shape { mirrors: 2, ..Shape::of(7) }.with_liar(6));
+    cluster.kill_mirror(8).lie(6, [Lie::Miscode { batches_per_s: 10.0, batch_bytes: 3000 }]);
+    fill(cluster.run_for(5 * SECOND), 8, 5000);
+    cluster.kill(6).run_until_quiet().start_mirror(8);
+    cluster.run_until_bucket_is_whole(7).run_until_bucket_is_whole(8);
+    assert!(cluster.invalid_slots().len() > 5);
+}
+
+#[test]
 fn saving_goes_on_while_all_mirrors_are_dead_and_each_catches_up_from_any_disk() {
     let mut cluster = Cluster::of(shape(4, 3, 0));
     fill(&mut cluster, 5, 1000);

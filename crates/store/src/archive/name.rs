@@ -67,8 +67,6 @@ impl Section {
     ];
     /// Those that hold the proofs of blocks, of which the first are the better.
     pub const OF_PROOFS: [Self; 2] = [Self::Proofs, Self::Unattested];
-    /// Those that only a mirror has, and that it gathers again from its peers.
-    pub const OF_MIRRORS: [Self; 3] = [Self::Proofs, Self::Unattested, Self::Handovers];
     /// Those that hold batches or their chunks.
     pub const OF_BATCHES: [Self; 2] = [Self::Spilled, Self::Log];
 

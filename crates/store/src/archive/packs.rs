@@ -316,25 +316,6 @@ impl Packs {
         Ok(Inventory { present, missing })
     }
 
-    /// The slots that the catalogue's packs around these `slots` are known to have been put with.
-    pub fn exact_slots(&self, section: Section, slots: &Range<u64>) -> Result<RangeSet<u64>> {
-        Ok(exact_slots_of(&self.catalogue.find(section, slots.clone())?))
-    }
-
-    /// Forgets the packs from slot `first` on that a folder has lost, and returns the slots of the
-    /// others. It is for what can be put again at any time.
-    pub fn strike_missing(
-        &self,
-        section: Section,
-        folder: u64,
-        first: Slot,
-    ) -> Result<RangeSet<u64>> {
-        let Inventory { present, missing } = self.take_inventory(section, folder)?;
-        let lost = missing.iter().filter(|it| it.name().first >= first).map(|it| it.path);
-        self.catalogue.strike(&Vec::from_iter(lost))?;
-        Ok(exact_slots_of(&present))
-    }
-
     /// What [`Self::find`] may have to fetch for `slot`. This lists its folders, and reads no pack.
     pub fn locate(&self, slot: Slot) -> Result<ArchivePlace> {
         let mut packs = Vec::new();

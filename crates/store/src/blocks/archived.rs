@@ -19,11 +19,7 @@ use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, codec};
 use super::{Blocks, FOLDER, Reach, Row, overflow::Wish, row};
 use crate::{
     Error, Result,
-    archive::{
-        catalogue::Entry,
-        name::{Section, slots_of_folder},
-        upload::Upload,
-    },
+    archive::{name::Section, upload::Upload},
     format::{Draft, Location, PIECE_ROWS, segment_path},
     index::Kind,
     reserve::Reserve,
@@ -299,26 +295,6 @@ impl Blocks {
             return Ok(0);
         }
         Ok(self.read(BlockNumber(number), Reach::Archive)?.map_or(0, |(_, it)| it.size.into()))
-    }
-
-    /// Lists as lost the blocks that were moved to this `folder` of the archive, and are not there now.
-    pub(crate) fn survey(&self, folder: u64) -> Result<()> {
-        let all = slots_of_folder(folder);
-        let all = all.start..all.end.min(self.archived_end());
-        if all.is_empty() {
-            return Ok(());
-        }
-        let inventory = self.packs.take_inventory(Section::Blocks, folder)?;
-        let (held, missing) = (inventory.held(), inventory.missing);
-        for mut run in held.gaps(&all) {
-            while !run.is_empty() {
-                self.scrub_archived(&mut run)?;
-            }
-        }
-        let is_lost = |run| self.losses.look(|lost| lost.blocks.overlaps(&run));
-        let is_made_up = |entry: &&Entry| !entry.slots.runs().any(is_lost);
-        let needless = Vec::from_iter(missing.iter().filter(is_made_up).map(|it| it.path));
-        self.packs.catalogue.strike(&needless)
     }
 
     /// Has the next reads go to the archive, which may have lost what the cache still holds.

@@ -68,6 +68,9 @@ impl WholeLog {
         for slot in log.start().0..log.len().0 {
             log.scrub(&mut (slot..slot + 1))?;
         }
+        for slot in log.start().0..log.indexed_from().min(log.len()).0 {
+            log.scrub_archived(Slot(slot))?;
+        }
         log.rows.local.sync()?;
         log.tree.sync().map(|()| log)
     }
@@ -96,6 +99,7 @@ impl WholeLog {
             self.losses.strike(|lost| {
                 lost.log_start = (block, start);
                 lost.blocks.remove(0..block.0);
+                lost.gaps.begin_at(start);
                 lost.archived_rows.ends[Kind::Slots as usize..].fill(0);
             });
             self.losses.save()?;
@@ -134,6 +138,14 @@ impl WholeLog {
                 return Err(Error::Misplaced(leaf.slot));
             }
         }
+        // A verdict that peers have only repeated brings none of the chunks that were wished for.
+        let is_news = |entry: &&LogEntry| {
+            let slot = entry.leaf.slot;
+            let was_wished = self.is_wished(slot);
+            self.extent.lock().wished.remove(slot.0..slot.next().0);
+            !was_wished || !entry.lacks_chunks() || self.needs_repair(slot)
+        };
+        let entries = Vec::from_iter(entries.iter().filter(is_news));
         self.write(|appender| {
             entries.iter().try_for_each(|entry| appender.push(self, entry))?;
             // Once these leave the list of losses, only the mark would show that they are lost again.
@@ -266,6 +278,7 @@ impl Appender {
             lost.slots.remove(len.0..u64::MAX);
         });
         log.extent.lock().unreadable.remove(len.0..u64::MAX);
+        log.extent.lock().wished.clear();
         log.losses.save()?;
         if from_scratch {
             let sizes = (first..last).map(|segment| log.files.size(&segment_path(FOLDER, segment)));
@@ -381,6 +394,7 @@ impl Appender {
             log.losses.strike(|lost| lost.slots.remove(slot..slot + 1));
             log.extent.lock().unreadable.remove(slot..slot + 1);
             log.doubt_copy(slot..slot + 1);
+            log.has_repairs.store(true, Relaxed);
         }
         Ok(())
     }

@@ -1,26 +1,27 @@
 //! Copying a mirror's slots to its bucket while they are still on the disk (rule U9).
 //!
 //! So the bucket is only seconds behind the log, whatever the budget. Thinning later leaves out what
-//! the bucket gives back. A copy that the bucket loses is put again while the disk has the slot.
+//! the bucket gives back. A [gap](crate::gaps) in the bucket is filled from the disk, or else from peers.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::atomic::Ordering::Relaxed};
 
 use tidelog_core::Slot;
 
 use super::{Archived, FOLDER, LogEntry, WholeLog};
 use crate::{
-    Result,
-    archive::{
-        name::{Section, slots_of_folder},
-        upload::STEPS_BETWEEN_COPIES,
-    },
-    format::Draft,
+    Gap, Result,
+    archive::{name::Section, upload::STEPS_BETWEEN_COPIES},
+    retry::Retry,
 };
 
 /// About the most that one piece of maintenance holds in memory.
 const BYTES_AT_ONCE: u64 = 16_000_000;
 /// The most segments that it copies, each of which takes a put.
 const SEGMENTS_AT_ONCE: usize = 8;
+/// The most slots of a gap that it looks at.
+const SLOTS_AT_ONCE: u64 = 4096;
+/// A slot that has waited for its copy from one look to the next is a gap. That is 15 s.
+const STEPS_BETWEEN_LOOKS: u32 = 3 * STEPS_BETWEEN_COPIES;
 
 /// The first of some slots, as the archive is to have them.
 #[derive(Default)]
@@ -39,54 +40,103 @@ impl WholeLog {
         if self.copies_ahead() { self.packs.catalogue.end(Section::Log) } else { Slot(0) }
     }
 
-    /// Copies the next slots that the archive lacks if that is due, and says whether to call again
-    /// at once.
+    /// The slots before `end` that come after all which the bucket has been given.
+    fn uncopied_below(&self, end: Slot) -> Range<u64> {
+        self.copied_end().max(self.thinned_below()).min(end).0..end.0
+    }
+
+    /// Opens a gap behind a bucket that is slow or hangs. Call it at each step of a kind of
+    /// maintenance that never waits for the archive.
+    pub(crate) fn note_overdue_copies(&self) {
+        let (steps, len) = &mut *self.last_look.lock();
+        *steps = (*steps + 1) % STEPS_BETWEEN_LOOKS;
+        if *steps == 0 {
+            self.doubt_copy(self.uncopied_below(std::mem::replace(len, self.len())));
+        }
+    }
+
+    /// Copies the new slots and fills some gaps if that is due, and says whether to call again at once.
     pub(crate) fn copy_ahead(&self) -> Result<bool> {
-        let mut steps = self.steps_since_copy.lock();
-        *steps += 1;
-        if *steps < STEPS_BETWEEN_COPIES {
+        let mut copying = self.copying.lock();
+        copying.steps += 1;
+        if copying.steps < STEPS_BETWEEN_COPIES || !self.copies_ahead() {
             return Ok(false);
         }
-        *steps = 0;
-        let has_more = self.copy_now()?;
-        *steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
+        copying.steps = 0;
+        let mut has_more = self.copy_now()?;
+        let count = || self.losses.look(|lost| lost.gaps[Gap::Batch].count());
+        if self.has_repairs.swap(false, Relaxed) || count() != copying.gaps_left {
+            copying.retry = Retry::default();
+        }
+        if copying.retry.step() {
+            // A gap that fails must not keep the later ones from their turn.
+            let from = copying.filled_below;
+            copying.filled_below = from.saturating_add(SLOTS_AT_ONCE);
+            let next = self.fill_gap(from)?;
+            (has_more, copying.filled_below) = (has_more || next.is_some(), next.unwrap_or(0));
+            if next.is_none() {
+                copying.gaps_left = count();
+                copying.retry.fail();
+            }
+        }
+        copying.steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
         Ok(has_more)
     }
 
-    /// Copies the first slots that the bucket lacks, and says whether there are more.
+    /// Copies the first slots behind the bucket's end, and says whether there are more.
     pub(super) fn copy_now(&self) -> Result<bool> {
-        if !self.copies_ahead() {
-            return Ok(false);
+        let copy = || {
+            self.packs.catalogue.reconcile()?;
+            let portion = self.local_slots(self.uncopied_below(self.len()))?;
+            if !portion.archived.is_empty() {
+                self.put_tagged(&portion.archived, &portion.segment_starts, |it| {
+                    self.packs.put(it)
+                })?;
+            }
+            self.note_copies(&portion);
+            Ok(portion.is_full)
+        };
+        match self.copies_ahead() {
+            true => copy().inspect_err(|_| self.doubt_copy(self.uncopied_below(self.len()))),
+            false => Ok(false),
         }
-        self.packs.catalogue.reconcile()?;
-        let len = self.len().0;
-        let newest = self.copied_end().max(self.thinned_below()).0.min(len)..len;
-        let mut uncopied = self.uncopied.lock();
-        // These get their turn anyway, and an earlier one would leave a gap behind the bucket's end.
-        uncopied.remove(newest.start..u64::MAX);
-        let doubted = uncopied.first().cloned();
-        drop(uncopied);
-        let slots = doubted.clone().unwrap_or(newest);
-        let Portion { archived, segment_starts, end, is_full } = self.local_slots(slots.clone())?;
-        if !archived.is_empty() {
-            self.put_tagged(&archived, &segment_starts, |upload| match doubted {
-                Some(_) => self.packs.secure(upload),
-                None => self.packs.put(upload),
-            })?;
-        }
-        self.uncopied.lock().remove(slots.start..end);
-        Ok(is_full || end == slots.end && doubted.is_some())
     }
 
-    /// Copies these `slots` again, as far as the disk has them intact.
-    pub(crate) fn copy_again(&self, mut slots: Range<u64>) -> Result<()> {
-        while !slots.is_empty() {
-            let Portion { archived, segment_starts, end, is_full } =
-                self.local_slots(slots.clone())?;
-            self.put_tagged(&archived, &segment_starts, |it| self.packs.secure(it))?;
-            slots.start = if is_full { end } else { end + 1 };
+    /// Notes that the bucket has been given `portion`, in which some entries may be too little.
+    fn note_copies(&self, portion: &Portion) {
+        let owes_batches = self.owes_batches();
+        for (slot, archived) in &portion.archived {
+            match archived.proves_itself() || !owes_batches {
+                true => self.losses.close_gap(Gap::Batch, slot.0..slot.next().0),
+                false => self.doubt_copy(slot.0..slot.next().0),
+            }
         }
-        Ok(())
+    }
+
+    /// Fills the start of the first gap `from` a slot on, or asks peers for what that takes. It says
+    /// where to go on, unless there is no such gap.
+    pub(crate) fn fill_gap(&self, from: u64) -> Result<Option<u64>> {
+        let Some(gap) = self.losses.look(|lost| lost.gaps.first_from(Gap::Batch, from)) else {
+            return Ok(None);
+        };
+        // Later slots get their turn anyway.
+        let end = gap.end.min(self.uncopied_below(self.len()).start);
+        let slots = gap.start..end.min(gap.start + SLOTS_AT_ONCE);
+        if slots.is_empty() {
+            return Ok(None);
+        }
+        let portion = self.local_slots(slots.clone())?;
+        self.put_tagged(&portion.archived, &portion.segment_starts, |it| self.packs.secure(it))?;
+        self.note_copies(&portion);
+        let end = if portion.is_full { portion.end } else { slots.end.min(portion.end + 1) };
+        let is_open = |slot: Slot| self.losses.look(|it| it.gaps[Gap::Batch].contains(&slot.0));
+        for slot in (slots.start..end).map(Slot).filter(|it| is_open(*it) && !self.is_listed(*it)) {
+            self.check_copy(slot)?;
+            if is_open(slot) {
+                self.ask_peers_for(slot)?;
+            }
+        }
+        Ok(Some(end))
     }
 
     /// The first of `slots`. They end before one that must first be repaired.
@@ -116,44 +166,5 @@ impl WholeLog {
             portion.archived.insert(slot, Archived::of(entry, self.settings.me, true, &sizes));
         }
         Ok(Portion { end: slots.end.max(slots.start), ..portion })
-    }
-
-    /// Reads the bucket's copy of `slot` if the disk has that slot too. It says how many bytes that
-    /// took, or `None` if the bucket lacks the slot.
-    pub(crate) fn read_copy(&self, slot: Slot) -> Result<Option<u64>> {
-        let row = if slot < self.copied_end() { self.local_row(slot)? } else { None };
-        let Some(row) = row.filter(|it| self.is_local(&it.location)) else { return Ok(Some(0)) };
-        let Some(copy) = self.vouched_copy(slot, Some(&row))? else { return Ok(None) };
-        let lacks_batch = copy.is_bare() && row.repaired && !self.has_only_leaf(slot)?;
-        Ok((!lacks_batch).then(|| Draft::size_of(&copy)))
-    }
-
-    /// Reads the copy of the last of the slots that are `left`, has it put again if it is lost, and
-    /// says how many bytes that took.
-    pub(crate) fn scrub_copy(&self, left: &mut Range<u64>) -> Result<u64> {
-        if left.end == u64::MAX {
-            self.packs.forget_contents();
-        }
-        left.end = left.end.min(self.copied_end().min(self.len()).0);
-        let Some(slot) = left.next_back().filter(|it| *it >= self.thinned_below().0) else {
-            left.end = 0;
-            return Ok(0);
-        };
-        let bytes = self.read_copy(Slot(slot))?;
-        if bytes.is_none() {
-            self.doubt_copy(slot..slot + 1);
-        }
-        Ok(bytes.unwrap_or(0))
-    }
-
-    /// Has the slots copied again that this `folder` of the archive has lost, and the disk still has.
-    pub(crate) fn survey_copies(&self, folder: u64) -> Result<()> {
-        let (all, first) = (slots_of_folder(folder), self.thinned_below());
-        let all = all.start.max(first.0)..all.end.min(self.copied_end().min(self.len()).0);
-        if !all.is_empty() {
-            let held = self.packs.strike_missing(Section::Log, folder, first)?;
-            held.gaps(&all).for_each(|gap| self.doubt_copy(gap));
-        }
-        Ok(())
     }
 }

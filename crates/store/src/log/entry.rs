@@ -33,6 +33,17 @@ impl LogEntry {
         self.bytes.is_empty() && self.header.length > 0 && self.leaf.contents.is_some()
     }
 
+    /// Whether its batch is unclean, and it does not have the chunks that show a reader so.
+    pub(crate) fn lacks_chunks(&self) -> bool {
+        let is_unclean = self.recoding.is_some() || self.leaf.contents.is_none();
+        is_unclean && self.header.length > 0 && self.chunks.is_empty()
+    }
+
+    /// Whether a reader that has only its header can judge it (rule O7).
+    pub(crate) fn proves_itself(&self) -> bool {
+        !self.is_bare() && !self.lacks_chunks()
+    }
+
     /// Whether the bytes give the leaf, and whatever chunks are kept with them say the same.
     pub(crate) fn is_sound(&self, me: Peer, sizes: &Sizes) -> bool {
         if self.is_bare() {
@@ -115,6 +126,10 @@ impl Archived {
 
     pub fn is_bare(&self) -> bool {
         matches!(self, Self::Whole(entry) if entry.is_bare())
+    }
+
+    pub fn proves_itself(&self) -> bool {
+        matches!(self, Self::Whole(entry) if entry.proves_itself())
     }
 
     pub fn leaf(&self) -> Leaf {

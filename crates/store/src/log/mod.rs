@@ -12,10 +12,10 @@ mod append;
 mod copy_ahead;
 mod entry;
 mod old_rows;
+mod owed;
 mod read;
 mod row;
 mod state;
-mod survey;
 mod thin;
 pub(crate) mod topics;
 mod tree;
@@ -36,14 +36,14 @@ pub use self::entry::{Held, Judged, LogEntry};
 pub(crate) use self::{entry::Archived, state::Closed};
 use self::{
     row::{Row, Rows},
-    state::{Adoption, Appender},
+    state::{Adoption, Appender, Copying},
     tree::{Edge, Tree},
 };
 use crate::{
-    Result, Settings,
+    Gap, Result, Settings,
     archive::{packs::Packs, read_back::Secured},
     disk::Files,
-    format::{Location, Origin, Runs},
+    format::{Location, Origin},
     index::{Index, Kind, Surroundings},
     losses::{Loss, Losses},
     writer::Writer,
@@ -68,6 +68,8 @@ struct Extent {
     bytes: u64,
     /// The slots whose frames could not be read. A copy would not help an unreadable row.
     unreadable: RangeSet<u64>,
+    /// The unclean batches whose chunks peers are to be asked for, once.
+    wished: RangeSet<u64>,
 }
 
 /// Adds `slot` to a list of slots to repair, unless that would make the list too long.
@@ -97,10 +99,11 @@ pub struct WholeLog {
     /// number and the first slot of the next, so that it is not uploaded again.
     thinning: Mutex<Secured<(u32, Slot)>>,
     adoption: Mutex<Adoption>,
-    /// How many steps have passed since slots were last copied ahead.
-    steps_since_copy: Mutex<u32>,
-    /// The slots on the disk whose copies the bucket may lack, although it has later ones.
-    uncopied: Mutex<Runs>,
+    copying: Mutex<Copying>,
+    /// Whether a slot has been repaired since the gaps were last looked at.
+    has_repairs: AtomicBool,
+    /// How many steps have passed since the last look for overdue copies, and its length then.
+    last_look: Mutex<(u32, Slot)>,
     /// Where its packs ended at the opening, once the archive has said so.
     archive_end: OnceLock<Slot>,
     /// Whether it is known that no shard keeps the batches of its bare entries.
@@ -129,8 +132,9 @@ impl WholeLog {
             writer: Writer::new(),
             thinning: Mutex::default(),
             adoption: Mutex::default(),
-            steps_since_copy: Mutex::default(),
-            uncopied: Mutex::default(),
+            copying: Mutex::default(),
+            has_repairs: AtomicBool::default(),
+            last_look: Mutex::default(),
             archive_end: OnceLock::new(),
             lacks_shards: AtomicBool::default(),
             has_rebuilt_tree: AtomicBool::default(),
@@ -165,10 +169,13 @@ impl WholeLog {
         self.settings.log_budget.map_or(0, |budget| self.bytes().saturating_sub(budget))
     }
 
-    /// The oldest run of slots that are known to need [`Self::repair`], or else that cannot be read.
+    /// The oldest run of slots that are known to need [`Self::repair`], or else that cannot be read,
+    /// or else that lack the chunks which a mirror's bucket needs.
     pub fn first_damaged(&self) -> Option<Range<Slot>> {
         let damaged = self.losses.look(|lost| lost.slots.first().cloned());
-        let run = damaged.or_else(|| self.extent.lock().unreadable.first().cloned())?;
+        let extent = self.extent.lock();
+        let run =
+            damaged.or_else(|| extent.unreadable.first().or(extent.wished.first()).cloned())?;
         Some(Slot(run.start)..Slot(run.end))
     }
 
@@ -215,7 +222,7 @@ impl WholeLog {
     /// Has these `slots` copied again, unless the bucket gives them back as the disk has them.
     fn doubt_copy(&self, slots: Range<u64>) {
         if self.copies_ahead() {
-            self.uncopied.lock().insert(slots);
+            self.losses.open_gap(Gap::Batch, slots);
         }
     }
 

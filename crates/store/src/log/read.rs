@@ -33,7 +33,9 @@ impl WholeLog {
 
     /// Whether `slot` is known to be damaged, or reading it now shows damage or fails.
     pub fn needs_repair(&self, slot: Slot) -> bool {
-        self.is_listed(slot) || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
+        self.is_listed(slot)
+            || self.is_wished(slot)
+            || matches!(self.read(slot), Ok(Some(Held::Damaged)) | Err(_))
     }
 
     /// Whether [`Self::read`] would ask the archive for `slot`, which may take any time. This does not.
@@ -74,6 +76,7 @@ impl WholeLog {
 
     /// A mirror that has no shards any more must get the batch of a bare entry again.
     fn held(&self, entry: LogEntry) -> Held {
+        self.note_if_unprovable(&entry);
         match entry.is_bare() {
             false => Held::Whole(entry),
             true if self.lacks_shards.load(Relaxed) => self.damaged(entry.leaf.slot),
@@ -81,16 +84,15 @@ impl WholeLog {
         }
     }
 
-    /// Says whether the mirror has shards, which keep the batches of its bare entries (rule U8).
-    pub fn set_has_shards(&self, has_shards: bool) {
-        self.lacks_shards.store(!has_shards, Relaxed);
-    }
-
-    /// Whether it has only the leaf of `slot`. It reads no large batch to tell.
+    /// Whether it has only the leaf of `slot`, or only the verdict on an unclean batch. It reads no
+    /// large clean batch to tell.
     pub fn has_only_leaf(&self, slot: Slot) -> Result<bool> {
-        let is_large = |row: Row| u64::from(row.location.size) > BARE_FRAME_BYTES;
+        let is_large = |row: Row| !row.mended && u64::from(row.location.size) > BARE_FRAME_BYTES;
         Ok(!self.row(slot)?.is_some_and(is_large)
-            && matches!(self.read(slot)?, Some(Held::Thinned(_))))
+            && match self.read(slot)? {
+                Some(Held::Whole(entry)) => entry.lacks_chunks(),
+                held => matches!(held, Some(Held::Thinned(_))),
+            })
     }
 
     /// The leaf of `slot`, if the log is that long and the leaf is not damaged.

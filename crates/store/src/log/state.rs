@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidelog_core::Slot;
 
 use super::{row::Row, tree::Edge};
-use crate::format::Series;
+use crate::{format::Series, retry::Retry};
 
 /// The log as it was when its last segment began, or when it last adopted slots.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -34,4 +34,17 @@ pub(super) struct Adoption {
     /// The last slot that was found sound while the log had yet to reach it.
     pub resumes_at: Slot,
     pub gaps: u32,
+}
+
+/// How far [copying](super::copy_ahead) has come.
+#[derive(Default)]
+pub(super) struct Copying {
+    /// How many steps have passed since new slots were last copied.
+    pub steps: u32,
+    /// The gaps before this slot have had their turn in the round that is under way.
+    pub filled_below: u64,
+    /// When the next round is due, counted in copies. Some gaps can never be filled.
+    pub retry: Retry,
+    /// How many gaps the last round has left. Any change makes the next one due.
+    pub gaps_left: u64,
 }

@@ -130,7 +130,17 @@ impl Tree {
     /// Reads the nodes that `slot` completed, which repairs any that are damaged.
     pub fn scrub(&self, slot: Slot) -> Result<()> {
         let end = self.leaf(slot) + 1;
-        (0..=end.trailing_zeros()).try_for_each(|height| self.node(end, height).map(drop))
+        for height in 0..=end.trailing_zeros() {
+            let place = self.origin.get() + place(end, height);
+            // A peak that the list of losses keeps needs its row again once that has higher peaks.
+            if let Some(hash) = self.node(end, height)?
+                && place < self.nodes.local_from()
+                && self.nodes.get(place)?.is_none()
+            {
+                self.nodes.local.put(&[(place, hash)]).ok();
+            }
+        }
+        Ok(())
     }
 
     /// Repairs the nodes over `slot`, whose row is back, in a tree of `len` leaves. The scrub may have passed

@@ -50,8 +50,8 @@ impl WholeLog {
         }
     }
 
-    /// A copy of `slot` that this validator has written itself, and that `fits`. A mirror that has
-    /// had shards may have archived the leaf alone and later the batch, and the batch then counts.
+    /// A copy of `slot` that this validator has written itself, and that `fits`. A mirror may have
+    /// archived the leaf alone, later the batch, and later still its chunks. The fullest copy counts.
     pub(super) fn tagged_copy(
         &self,
         slot: Slot,
@@ -61,14 +61,14 @@ impl WholeLog {
             let is_formless = || key.has_made_formless(tag, archived) && self.is_enough(archived);
             (key.has_made(tag, archived) || is_formless()) && fits(archived)
         };
-        match self.find_tagged(slot, accepts)? {
-            Some(bare) if bare.is_bare() => {
-                let has_batch =
-                    |key: &_, tag: &_, it: &Archived| !it.is_bare() && accepts(key, tag, it);
-                Ok(self.find_tagged(slot, has_batch)?.or(Some(bare)))
+        let mut best = self.find_tagged(slot, accepts)?;
+        for is_better in [|it: &Archived| !it.is_bare(), Archived::proves_itself] {
+            if self.settings.me.is_mirror() && best.as_ref().is_some_and(|it| !is_better(it)) {
+                let accepts = |key: &_, tag: &_, it: &_| is_better(it) && accepts(key, tag, it);
+                best = self.find_tagged(slot, accepts)?.or(best);
             }
-            found => Ok(found),
         }
+        Ok(best)
     }
 
     fn find_tagged(

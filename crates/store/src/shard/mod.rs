@@ -25,7 +25,7 @@ use tidelog_core::{Leaf, Sizes, Slot, TopicSlot};
 
 use self::{local::Local, remote::Remote};
 use crate::{
-    Archive, Disk, Error, Health, LogEntry, Opening, Owner, Result,
+    Archive, Disk, Error, Gap, Health, LogEntry, Opening, Owner, Result,
     archive::{
         name::{PackPath, Section},
         packs::Packs,
@@ -86,7 +86,7 @@ impl ShardStore {
     pub(crate) fn open_with(
         disk: Arc<dyn Disk>,
         archive: Arc<dyn Archive>,
-        Opening { settings, sizes }: Opening,
+        Opening { settings, sizes, .. }: Opening,
         renew: fn(Owner, &Files) -> Result<()>,
     ) -> Result<Self> {
         let (files, key) = (Files::new(disk), settings.archive_key.ok_or(Error::NoArchiveKey)?);
@@ -98,7 +98,8 @@ impl ShardStore {
         let own_frames = own_frames(settings, Arc::default(), losses.clone());
         let packs = Packs::open(archive, &files, &settings, (losses.clone(), own_frames))?;
         packs.catalogue.save()?;
-        let (local, remote) = (Local::open(&files, &settings)?, Remote::new(packs, key));
+        let local = Local::open(&files, &settings)?;
+        let remote = Remote::new(packs, key, losses.clone());
         let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());
         Ok(Self {
             files,
@@ -194,6 +195,7 @@ impl ShardStore {
             uploaded_bytes: self.remote.packs.uploaded(),
             has_failed_reads: self.files.failed_reads.is_in_doubt()
                 || self.remote.packs.access.has_failed_reads(),
+            gaps: self.losses.look(|lost| lost.gaps.counts()),
             archive_alarm: self.remote.packs.access.alarm(),
             read_alarm: self.files.failed_reads.alarm(),
             damaged_files: self.files.some_damaged(),
@@ -211,7 +213,7 @@ impl ShardStore {
         self.files.probe();
         self.reserve.grow(self.local.bytes());
         self.room.store(self.files.room().unwrap_or(0), SeqCst);
-        access.probe(self.local.is_crowded());
+        access.probe(self.local.is_crowded() || self.has_gap(0..u64::MAX));
         let moved = Error::unless_of_archive(self.move_oldest(&mut uploaded));
         let copied = Error::unless_of_archive(self.copy_ahead(1));
         // Each of these tries may hang, and downloads must not wait for that.
@@ -241,12 +243,13 @@ impl ShardStore {
         }
     }
 
-    /// The slots of `leaves` that are on the disk, and whose listed copies the archive has lost.
+    /// The slots of `leaves` that are on the disk, and whose copies the archive has lost or refused.
     pub(crate) fn lost_copies(&self, leaves: &[Leaf]) -> Result<Vec<Slot>> {
         let mut listed = Vec::new();
         // This comes first, since a read that finds damage takes more slots off the list.
         for leaf in leaves.iter().filter(|it| !self.needs_archive(it.slot)) {
-            listed.extend(self.remote.lists(leaf)?.then_some(leaf.slot));
+            let is_owed = self.remote.lists(leaf)? || self.has_gap(leaf.slot.0..leaf.slot.next().0);
+            listed.extend(is_owed.then_some(leaf.slot));
         }
         let if_lost = |slot| self.remote.read(slot).map(|it| it.is_none().then_some(slot));
         listed.into_iter().filter_map(|slot| if_lost(slot).transpose()).collect()
@@ -258,6 +261,16 @@ impl ShardStore {
         path.is_some_and(|it| matches!(self.remote.relies_on(it), Ok(false)))
     }
 
+    fn has_gap(&self, slots: Range<u64>) -> bool {
+        self.losses.look(|lost| lost.gaps[Gap::Batch].overlaps(&slots))
+    }
+
+    /// Copies all that a bucket lacks of the slots on the disk.
+    pub(crate) fn fill_gaps(&self) -> Result<()> {
+        while self.copy_ahead(STEPS_BETWEEN_COPIES)? {}
+        Ok(())
+    }
+
     fn copies_ahead(&self) -> bool {
         self.remote.packs.access.is_remote()
     }
@@ -267,10 +280,15 @@ impl ShardStore {
     fn copy_ahead(&self, steps: u32) -> Result<bool> {
         let (mut copying, losses) = (self.copying.lock(), self.remote.losses());
         copying.steps = copying.steps.saturating_add(steps);
-        if !self.copies_ahead() || copying.steps < STEPS_BETWEEN_COPIES {
+        if copying.steps < STEPS_BETWEEN_COPIES {
             return Ok(false);
         }
         copying.steps = 0;
+        let close_gaps = || self.losses.close_gap(Gap::Batch, 0..u64::MAX);
+        if !self.copies_ahead() {
+            close_gaps();
+            return Ok(false);
+        }
         let done = copying.done.0.filter(|_| copying.done.1 == losses);
         let (frames, mut entries) = (self.local.frames_after(done), Vec::new());
         for (leaf, _) in &frames {
@@ -279,12 +297,18 @@ impl ShardStore {
             }
         }
         if !entries.is_empty() {
-            self.remote.put(entries, &self.local.epoch_starts()?, Packs::put)?;
+            let slots = Vec::from_iter(entries.iter().map(|it| it.leaf.slot));
+            let outcome = self.remote.put(entries, &self.local.epoch_starts()?, Packs::put);
+            outcome.inspect_err(|_| self.remote.open_gaps(slots))?;
         }
         let last = frames.last().map(|it| it.1).or(done);
         copying.done = (last, losses);
         let next = self.local.frames_after(last).first().map(|it| it.1.segment);
         let has_more = next > last.map(|it| it.segment);
+        // What the disk lacks too is its coordinator's to count and to have fetched, by any shard.
+        if !has_more && self.remote.losses() == losses {
+            close_gaps();
+        }
         copying.steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
         Ok(has_more)
     }

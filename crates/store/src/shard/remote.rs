@@ -3,14 +3,17 @@
 use std::{
     collections::BTreeMap,
     ops::Range,
-    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use parking_lot::Mutex;
 use tidelog_core::{Digest, Leaf, Slot};
 
 use crate::{
-    ArchiveKey, LogEntry, Result,
+    ArchiveKey, Gap, LogEntry, Result,
     archive::{
         catalogue::{Entry, SlotSet},
         name::{FOLDER_SLOTS, PackPath, Section},
@@ -19,6 +22,7 @@ use crate::{
         upload::Upload,
     },
     log::Archived,
+    losses::Losses,
 };
 
 /// How many steps pass between two listings of the archive. With a step every 100 ms that is 10 s.
@@ -40,11 +44,12 @@ pub(super) struct Remote {
     key: ArchiveKey,
     round: Mutex<Round>,
     losses: AtomicU64,
+    list: Arc<Losses>,
 }
 
 impl Remote {
-    pub fn new(packs: Packs, key: ArchiveKey) -> Self {
-        Self { packs, key, round: Mutex::default(), losses: AtomicU64::default() }
+    pub fn new(packs: Packs, key: ArchiveKey, list: Arc<Losses>) -> Self {
+        Self { packs, key, round: Mutex::default(), losses: AtomicU64::default(), list }
     }
 
     /// How often it has found slots lost, or found them again.
@@ -54,6 +59,13 @@ impl Remote {
 
     fn note_loss(&self) {
         self.losses.fetch_add(1, SeqCst);
+    }
+
+    /// Notes that a bucket lacks these `slots`. Call it before the catalogue forgets them.
+    pub fn open_gaps(&self, slots: impl IntoIterator<Item = Slot>) {
+        for slot in slots.into_iter().filter(|_| self.packs.access.is_remote()) {
+            self.list.open_gap(Gap::Batch, slot.0..slot.next().0);
+        }
     }
 
     /// Any slot may be lost, so the listing begins anew.
@@ -173,6 +185,7 @@ impl Remote {
         let leaves =
             Vec::from_iter(values.into_iter().filter_map(|it| Some(self.vouched(it)?.leaf)));
         let slots = SlotSet::of(leaves.iter().map(|leaf| leaf.slot));
+        self.open_gaps(entry.leaves.iter().map(|it| it.slot).filter(|it| !slots.contains(*it)));
         match leaves.is_empty() {
             true => self.packs.catalogue.strike(&[entry.path])?,
             false => {
@@ -197,7 +210,9 @@ impl Remote {
         }
         let folder = catalogue.last_below(Section::Log, end)?.first().map(|it| it.name().folder());
         let inventory = folder.map(|it| self.packs.take_inventory(Section::Log, it)).transpose()?;
-        let missing = Vec::from_iter(inventory.iter().flat_map(|it| &it.missing).map(|it| it.path));
+        let missing = inventory.map(|it| it.missing).unwrap_or_default();
+        self.open_gaps(missing.iter().flat_map(|it| &it.leaves).map(|it| it.slot));
+        let missing = Vec::from_iter(missing.iter().map(|it| it.path));
         catalogue.strike(&missing)?;
         round.listed_from = folder;
         match missing.is_empty() {

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use tidelog_core::{Ack, Attestation, Digest, NodeId, Peer, Signature, Slot, ValidatorId};
 use tidelog_store::{
-    ArchiveCopy, Disk, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings, ShardStore,
-    Store,
+    ArchiveCopy, Disk, Gap, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings,
+    ShardStore, Store,
 };
 
 use crate::{
@@ -148,10 +148,9 @@ fn slots_count_as_unproven_until_the_bucket_has_proofs_with_enough_attestations(
     let store = machine.open();
     wait(&store);
     let proofs = store.proofs().unwrap();
-    assert_eq!(proofs.next_unproven().unwrap(), Some(Slot(10)..Slot(40)));
-    assert_eq!(proofs.next_unproven().unwrap(), None);
-    assert!(proofs.has_unattested(Slot(20)..Slot(30)).unwrap());
-    assert!(!proofs.has_unattested(Slot(18)..Slot(30)).unwrap());
+    let next = |gap, from| proofs.next_gap(gap, Slot(from)).unwrap().map(|it| it.start.0..it.end.0);
+    assert_eq!([0, 20, 40].map(|from| next(Gap::Acks, from)), [Some(10..20), Some(30..40), None]);
+    assert_eq!([0, 30].map(|from| next(Gap::Attestations, from)), [Some(20..30), None]);
     let copy = copy_of(&machine);
     assert_eq!(copy.span().unwrap(), Slot(0)..Slot(60));
     let found = [9, 10, 21, 59]

@@ -11,14 +11,15 @@ use tidelog_store::{
 
 use crate::{
     copies::proven,
+    gaps::prove_gaps,
     history::{History, decide, settings, vote},
     machine::{Machine, produce},
     shards,
 };
 
-type Harm = fn(&MemoryDisk, &str);
+pub type Harm = fn(&MemoryDisk, &str);
 
-const HARMS: [Harm; 2] = [
+pub const HARMS: [Harm; 2] = [
     |disk, path| disk.flip_bit(path, 8 * (disk.size(path).unwrap() - 40)),
     |disk, path| disk.remove(path).unwrap(),
 ];
@@ -132,7 +133,7 @@ fn tight(machine: &Machine) -> Settings {
 }
 
 /// The first, a middle and the last object of each kind in the archive.
-fn objects(machine: &Machine) -> Vec<String> {
+pub fn objects(machine: &Machine) -> Vec<String> {
     let mut kinds = BTreeMap::<_, Vec<_>>::new();
     for path in machine.files_in("archive/") {
         kinds.entry(path.split('/').nth(1).unwrap().to_owned()).or_default().push(path);
@@ -331,26 +332,23 @@ fn assert_bucket_has_all(machine: &Machine, history: &History) {
 fn any_harm_to_a_mirrors_pack_fails_fsck_until_the_running_mirror_has_put_it_again() {
     let history = History::of(40, 300);
     let grown = Role::Mirror.grown(&history);
+    let has_only_gaps_of_attestations = |machine: &Machine| !machine.fsck().needs_search();
+    assert!(has_only_gaps_of_attestations(&grown));
     for path in objects(&grown).iter().filter(|it| it.contains("/000/")) {
         for (harm, rebuilds) in HARMS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let machine = copy(&grown, grown.settings);
             harm(&machine.disk, path);
-            assert!(!machine.fsck().is_clean(), "{path}");
+            assert!(!has_only_gaps_of_attestations(&machine), "{path}");
             if rebuilds {
                 rebuild(machine.disk.clone(), machine.archive.clone(), machine.settings).unwrap();
                 assert_bucket_has_all(&machine, &history);
-                assert_eq!(machine.fsck().is_clean(), path.starts_with("archive/log/"), "{path}");
+                let is_as_before = machine.fsck().unproven_slots == [Slot(18)..Slot(80)];
+                assert_eq!(is_as_before, !path.starts_with("archive/proofs/"), "{path}");
+                assert_eq!(machine.fsck().uncopied_slots, [], "{path}");
             }
             let store = machine.open();
             steps(&store, STEPS_TO_SCRUB);
-            let proofs = store.proofs().unwrap();
-            // A mirror's start does this too.
-            proofs.note_unproven(proofs.end()..store.log().len());
-            while let Some(slots) = proofs.next_unproven().unwrap() {
-                for block in slots.start.0 as usize / 2 + 1..=slots.end.0 as usize / 2 {
-                    proofs.put(proven(&history, block..block + 1), true).unwrap();
-                }
-            }
+            prove_gaps(&store, &history);
             steps(&store, 1);
             drop(store);
             assert_bucket_has_all(&machine, &history);

@@ -120,6 +120,14 @@ impl Objects {
         self.objects.lock().unwrap().clone()
     }
 
+    /// Replaces an object, or deletes it.
+    #[allow(dead_code, reason = "only the tests of real processes harm a bucket")]
+    pub fn set(&self, key: &str, object: Option<Vec<u8>>) {
+        let mut objects = self.objects.lock().unwrap();
+        objects.remove(key);
+        objects.extend(object.map(|it| (key.to_owned(), it)));
+    }
+
     /// Whether the conditions of `request` hold.
     pub fn would_take(&self, request: &Request) -> bool {
         request.applies_to(self.objects.lock().unwrap().get(request.key()))

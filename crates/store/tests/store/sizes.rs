@@ -42,7 +42,7 @@ fn a_rebuild_and_a_start_lose_no_chunk_with_the_list_of_codes_if_they_are_given_
         let (machine, sizes) = shrunk(&history, downloads);
         machine.disk.remove("losses/list").unwrap();
         let Machine { disk, archive, settings } = machine;
-        let opening = Opening { settings, sizes };
+        let opening = Opening { sizes, ..settings.into() };
         if rebuilds {
             let inspection = rebuild(disk.clone(), archive.clone(), opening.clone()).unwrap();
             assert_eq!(inspection.damaged_slots, []);

@@ -97,6 +97,15 @@ impl Archived {
         (0..=self.last).all(|slot| spans.iter().any(|it| it.contains(&slot)))
     }
 
+    /// How many gaps the status of `node` names, once it has opened its stores.
+    fn gaps(&self, node: usize) -> Option<u64> {
+        let status = self.cluster.status(node);
+        let lacks_any = status["detail"].as_str()?.contains("its archive lacks");
+        let slots = status["uncopied_slots"].as_u64()? + status["unproven_slots"].as_u64()?;
+        (status["state"] == "mirroring" && status["archive_bytes"] != 0)
+            .then_some(slots.max(lacks_any.into()))
+    }
+
     fn until_the_mirror_has(&self, proofs: &[&str]) {
         until("the bucket has the log and its proofs", || {
             self.has_all(&[MIRROR], &["log"]) && self.has_all(&[MIRROR], proofs)
@@ -321,7 +330,6 @@ fn verify_with_a_bare_file_across(change: &str) {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn one_bucket_gives_a_statement_of_the_time_before_the_founders_raised_agree() {
     let mut archived = Archived::new(3, 0);
     archived.cluster.kill(6);
@@ -331,16 +339,83 @@ fn one_bucket_gives_a_statement_of_the_time_before_the_founders_raised_agree() {
     (0..6).for_each(|node| archived.cluster.kill(node));
     archived.cluster.start_all();
     archived.pay(2);
+    archived.until_the_mirror_has(&["proofs"]);
+    until("the bucket has no gap", || archived.gaps(MIRROR) == Some(0));
     archived.switch_off();
 
     let (offline, period) = (archived.serve(&[MIRROR]), archived.period());
     let period = period.each_ref().map(String::as_str);
     let statement = [&["statement", PAYEES_KEYS, "--offline", &offline.via], &period[..]].concat();
     archived.cluster.ok(&[&statement[..], &["--signers=mirror-4", "--agree=1"]].concat());
-    let made = archived.cluster.run(&statement, b"");
-    let said = String::from_utf8_lossy(&made.stderr);
-    assert!(made.status.success() || said.contains("too few of the signers attest"), "{said}");
-    assert!(made.status.success(), "known issue: {said}");
+    let verdict =
+        archived.cluster.piped(&["verify", "-"], archived.cluster.ok(&statement).as_bytes());
+    assert_eq!(payments_in(&verdict).len(), 3, "{verdict}");
+}
+
+#[test]
+fn every_section_of_a_bucket_fails_fsck_when_harmed_and_is_whole_again_once_no_gap_is_shown() {
+    let mut archived = Archived::new(1, 1);
+    archived.pay(2);
+    rotate(&archived.cluster, 0);
+    archived.pay(2);
+    let (keepers, last) = (archived.keepers.clone(), archived.last);
+    let fsck = |archived: &Archived, node| {
+        archived.cluster.run(&["fsck", "--config", &archived.cluster.config(node)], b"")
+    };
+    archived.until_the_mirror_has(&["proofs"]);
+    until("the shard has copied the payments", || {
+        let ends = archived.objects.all().into_keys().filter(|it| it.starts_with("5/log/"));
+        ends.filter_map(|it| it.split('-').nth(1)?.parse().ok()).max() >= Some(last)
+    });
+    let harms: [fn(Vec<u8>) -> Option<Vec<u8>>; 2] = [
+        |mut pack| {
+            *pack.last_mut()? ^= 1;
+            Some(pack)
+        },
+        |_| None,
+    ];
+    let sections = [(MIRROR, "log"), (MIRROR, "proofs"), (MIRROR, "handovers"), (5, "log")];
+    for (harm, (node, section)) in harms.iter().flat_map(|harm| sections.map(|it| (harm, it))) {
+        archived.cluster.terminate(node);
+        let mut objects = archived.objects.all().into_iter();
+        let prefix = format!("{node}/{section}/");
+        let first = objects.find(|it| it.0.starts_with(&prefix)).expect(section);
+        archived.objects.set(&first.0, harm(first.1.clone()));
+        let check = fsck(&archived, node);
+        let said = String::from_utf8_lossy(&check.stderr);
+        assert!(
+            said.contains("lacks data") || said.contains("damaged data"),
+            "{}: {check:?}",
+            first.0
+        );
+        archived
+            .cluster
+            .run(&["fsck", "--rebuild", "--config", &archived.cluster.config(node)], b"");
+        archived.cluster.start(node);
+        until("its bucket has no gap", || archived.gaps(node) == Some(0));
+    }
+    for node in &keepers {
+        until("a check passes", || {
+            until("its bucket has no gap", || archived.gaps(*node) == Some(0));
+            archived.cluster.terminate(*node);
+            let check = fsck(&archived, *node);
+            // The node may have listed a block of the last seconds since.
+            let is_listed = String::from_utf8_lossy(&check.stderr).contains("has gaps");
+            assert!(check.status.success() || is_listed, "{check:?}");
+            archived.cluster.start(*node);
+            check.status.success()
+        });
+    }
+    fs::remove_dir_all(archived.cluster.path("copy")).unwrap();
+    archived.switch_off();
+    let offline = archived.serve(&keepers);
+    let period = archived.period();
+    let statement =
+        [&["statement", PAYEES_KEYS], &period.each_ref().map(String::as_str)[..]].concat();
+    let verdict = archived.cluster.piped(&["verify", "-"], offline.ok(&statement).as_bytes());
+    assert_eq!(payments_in(&verdict).len(), 3, "{verdict}");
+    let read = offline.ok(&["read", PAYEES_KEYS, "--until", &period[2]["--until=".len()..]]);
+    assert_eq!(payments_in(&read).len(), 3, "{read}");
 }
 
 #[test]
@@ -444,14 +519,19 @@ fn blocks_that_a_mirror_has_missed_or_that_too_few_had_attested_to_are_proven_la
 
 /// With the other mirrors down, no block can be proven, so the count cannot fall to nothing meanwhile.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_mirrors_status_says_how_many_slots_still_lack_their_proofs() {
     let mut archived = Archived::new(3, 0);
     (5..7).for_each(|mirror| archived.cluster.kill(mirror));
     archived.pay(1);
     archived.until_the_mirror_has(&["proofs", "unattested"]);
-    let status = archived.cluster.status(MIRROR);
-    assert!(status["unproven_slots"].as_u64() > Some(0), "known issue: {status}");
+    until("its status counts them", || archived.gaps(MIRROR) > Some(0));
+    assert!(archived.cluster.detail(MIRROR).contains("its archive lacks"));
+    assert!(archived.cluster.has_metric(MIRROR, "tidelog_alarm 1"));
+
+    archived.cluster.terminate(MIRROR);
+    let refusal = archived.cluster.refusal(&["fsck", "--config", &archived.cluster.config(MIRROR)]);
+    assert!(refusal.contains("has gaps"), "{refusal}");
+    assert!(!archived.cluster.data(MIRROR).join("fsck-has-failed").exists());
 }
 
 #[test]

@@ -112,7 +112,7 @@ impl Pages {
             && self.chain.len() + 1 < CHAIN_BLOCKS
             && let Ok(next) = self.block_of(last.full.block.end_slot())
             && next.full.block.parent == last.full.block.hash()
-            && epoch_of(&next) == epoch_of(&last)
+            && next.epoch() == last.epoch()
         {
             self.chain.push_back(std::mem::replace(&mut last, next));
         }
@@ -154,7 +154,7 @@ impl Pages {
     /// Makes the next lines, up to the end of some block of the chain.
     fn make_lines(&mut self, topic: &[u8]) -> Result<(), Rejection> {
         self.cover_next()?;
-        if epoch_of(&self.chain[0]) == 0 && !std::mem::replace(&mut self.has_sent_mirrors, true) {
+        if self.chain[0].epoch() == 0 && !std::mem::replace(&mut self.has_sent_mirrors, true) {
             self.unsent.extend(self.mirror_list().map(StatementLine::Mirrors));
         }
         let (mut line, mut searched) = (Line::from(self.next), 0);
@@ -264,8 +264,4 @@ impl From<Slot> for Line {
     fn from(first: Slot) -> Self {
         Self { first, page: AttestedPage::default(), attestations: Vec::new(), bytes: 0 }
     }
-}
-
-fn epoch_of(proven: &ProvenBlock) -> u64 {
-    proven.acks.first().map_or(0, |ack| ack.epoch)
 }
