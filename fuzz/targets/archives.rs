@@ -45,7 +45,7 @@ static SHARD: LazyLock<Arc<MemoryDisk>> = LazyLock::new(|| {
     let store = open_shard(&disk).unwrap();
     for slot in (0..SHARD_SLOTS).step_by(2) {
         store.put(0, &[HISTORY.entry(slot)]).unwrap();
-        while store.maintain().unwrap() {}
+        while store.maintain().unwrap() | store.survey().unwrap() {}
     }
     assert!(disk.files().keys().any(|path| path.starts_with("archive/log/")));
     disk
@@ -139,7 +139,7 @@ libfuzzer_sys::fuzz_target!(|forgery: Forgery| {
             store.topic(Slot(slot), b"t");
         }
         store.put(0, &[HISTORY.entry(SHARD_SLOTS)]).ok();
-        return (0..MAINTENANCE_STEPS).for_each(|_| drop(store.maintain()));
+        return (0..MAINTENANCE_STEPS).for_each(|_| drop((store.maintain(), store.survey())));
     }
     let Ok(store) = open_whole(&disk) else { return };
     let size = HISTORY.slots.len() as u64;

@@ -14,15 +14,16 @@ use crate::{
     Result,
     disk::{Files, draft_for, folder_of},
     findings::{Findings, FindingsFile},
-    format::{Runs, note},
+    format::{Runs, default_if_absent, note},
     losses::Losses,
     reserve::Reserve,
 };
 
 /// It has a folder to itself, since the files of one folder share a draft.
-const PATH: &str = "scrub/bookmark";
-/// The steps from one write to the next, if only the positions have moved: a minute.
-const STEPS_BETWEEN_WRITES: u32 = 600;
+pub(crate) const PATH: &str = "scrub/bookmark";
+/// The steps from one write to the next, if only the positions have moved: 10 s, so that a node
+/// which restarts often still gets on.
+pub(crate) const STEPS_BETWEEN_WRITES: u32 = 100;
 pub(crate) const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +34,17 @@ pub(crate) struct Bookmark {
     pub spilled: Place,
     pub old_blocks: Place,
     pub round: Option<Round>,
+    #[serde(deserialize_with = "default_if_absent")]
+    pub search: Option<Search>,
+}
+
+/// How far a search has come. Without it, or after any further loss, a start begins that anew.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Search {
+    /// How many losses had ever been listed when it began.
+    pub losses: u64,
+    /// What it has yet to read, in the order of the places.
+    pub left: [Runs; 5],
 }
 
 /// How far the reading of one store has come.
@@ -142,6 +154,12 @@ impl BookmarkFile {
             saved_losses,
             would_forget: false,
         })
+    }
+
+    /// Whether the file on this disk is there, and cannot be read as a bookmark.
+    pub fn is_damaged(files: &Files) -> Result<bool> {
+        let decode = |file| note::decode::<Bookmark>(PATH, &file);
+        Ok(files.read_whole(PATH)?.map(decode).transpose()?.is_some_and(|it| it.0.is_none()))
     }
 
     /// Has the next step write the file anew, unless a start would get what was saved.

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, ops::Range};
 use crate::{
     Result, Turns,
     archive::name::Section,
+    bookmark::STEPS_BETWEEN_WRITES,
     disk::Files,
     format::note,
     scrub::{ARCHIVE_BYTES, Pass},
@@ -16,8 +17,6 @@ use crate::{
 
 /// Where each pass goes on after a start. Without it they begin anew, so its loss is no damage.
 pub(crate) const PATH: &str = "copies/bookmark";
-/// With a step every 100 ms that is a minute.
-const STEPS_BETWEEN_SAVES: u64 = 600;
 
 type Places = BTreeMap<Section, u64>;
 
@@ -49,7 +48,7 @@ impl CopyScrub {
             pass.step(ARCHIVE_BYTES, turns, || 0..u64::MAX, |left| read(*section, left));
             pass.count_rest();
         }
-        if self.steps.is_multiple_of(STEPS_BETWEEN_SAVES) {
+        if self.steps.is_multiple_of(STEPS_BETWEEN_WRITES.into()) {
             let place = |(section, pass): (&Section, &Pass)| Some((*section, pass.place().below?));
             let places = Places::from_iter(self.passes.iter().filter_map(place));
             if places != *saved && note::write(files, PATH, &places).is_ok() {

@@ -22,6 +22,7 @@ use crate::{
     Archive, Disk, Error, Found, Gap, Held, Opening, Result, Settings, Store,
     archive::name::{PackPath, Section},
     blocks,
+    bookmark::{self, BookmarkFile},
     chunks::{self, Stored},
     disk::{Files, ScratchDisk},
     format::{Location, Manifest, Segment, segment_path, without_flaws},
@@ -166,6 +167,9 @@ pub(crate) fn inspect(
     inspector.spilled()?;
     inspector.proofs()?;
     let files = Files::new(disk);
+    if inspector.try_read(BookmarkFile::is_damaged(&files))? == Some(true) {
+        store.files.report_damage(bookmark::PATH);
+    }
     let unmended = inspector.try_read(openings::damaged(&files))?.unwrap_or_default();
     inspector.try_read(store.log().verify_tree())?;
     store

@@ -16,8 +16,9 @@ use crate::{
 pub enum Maintenance {
     /// Keeps the chunk store within its budget.
     Chunks,
-    /// Keeps the whole log within its budget. It also
-    /// reads all stores and the archive, slowly and again and again, to find damage.
+    /// Reads all stores and the archive, slowly and again and again, to find damage.
+    Scrub,
+    /// Keeps the whole log within its budget, and a mirror's bucket up to date.
     Archive,
     /// Keeps the blocks and the indexes within their budget, and fetches old blocks and roots for those who
     /// cannot wait for the archive.
@@ -34,8 +35,9 @@ pub enum Maintenance {
 
 impl Maintenance {
     /// A running validator needs them all.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::Chunks,
+        Self::Scrub,
         Self::Archive,
         Self::Shares,
         Self::Blocks,
@@ -109,7 +111,7 @@ impl Store {
                 let put = unless_archive(self.put_fetched_shares());
                 unless_archive(self.review_owed_shares())? | put?
             }
-            Maintenance::Archive => {
+            Maintenance::Scrub => {
                 self.files.probe();
                 unless_archive(self.find_inherited().map(|()| false))?;
                 let walked = unless_archive(self.walk_in_turns(turns))?;
@@ -126,13 +128,18 @@ impl Store {
                     .probe(crowded.contains(&true) || has_gaps && self.log.copies_ahead());
                 let surveyed = self.survey.step(self.holdings());
                 self.keep_bookmark().ok();
-                let moved = unless_archive(self.log.thin(&self.reserve))?
-                    | unless_archive(self.log.copy_ahead())?
-                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;
                 // Nothing rests on what the walk and the survey have changed, so a failure can wait.
                 self.packs.catalogue.publish().ok();
                 self.packs.catalogue.save().ok();
-                walked | surveyed | moved
+                walked | surveyed
+            }
+            Maintenance::Archive => {
+                unless_archive(self.find_inherited().map(|()| false))?;
+                let moved = unless_archive(self.log.thin(&self.reserve))?
+                    | unless_archive(self.log.copy_ahead())?
+                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;
+                self.packs.catalogue.save().ok();
+                moved
             }
         };
         self.losses.save()?;

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use crate::{
     Archive, Disk, Error, Inspection, Opening, Result, WholeLog,
     archive::access::failure,
-    bookmark::BookmarkFile,
+    bookmark::{self, BookmarkFile},
     chunks::Chunks,
     disk::Files,
     foreign::packs_and_blocks,
     format::Segment,
     fsck::{inspect, mended},
-    losses::Losses,
+    losses::{Loss, Losses},
     openings::{mend_closed_files, mend_marks},
     safety, upgrade,
 };
@@ -33,6 +33,12 @@ pub fn rebuild(
     let losses = Arc::new(Losses::open(&files)?);
     // This judges the list before anything is added to it.
     BookmarkFile::open(&files, &losses)?;
+    if BookmarkFile::is_damaged(&files)? {
+        // It may have owed anything.
+        losses.add(Loss::ANY_PACK);
+        losses.save()?;
+        files.remove(bookmark::PATH)?;
+    }
     losses.learn_sizes(&opening.sizes);
     let (packs, blocks) = packs_and_blocks(archive.clone(), &files, &settings, &losses)?;
     safety::open_own(&files, &settings, Segment::reopen)?;

@@ -8,6 +8,8 @@
 //! one has read everything and found nothing new, and only then is the list of losses complete. Of the
 //! archive it reads only the newest volume and those with a loss, unless all of it is in doubt.
 //!
+//! A search that has run for some seconds goes on where it was after a restart.
+//!
 //! The [files that only a start reads](crate::start_files) are read at the end of each search.
 //!
 //! After a start the validator is not sound until its **first pass** has ended. That reads only the
@@ -30,7 +32,7 @@ use crate::{
         name::{Section, VOLUME_SLOTS},
     },
     blocks,
-    bookmark::{Bookmark, EVERYTHING, Place},
+    bookmark::{Bookmark, EVERYTHING, Place, STEPS_BETWEEN_WRITES, Search},
     disk::folder_of,
     format::Runs,
     holdings::Holdings,
@@ -75,6 +77,9 @@ pub(crate) struct Scrub {
     old_blocks: Pass,
     /// The search that is under way, as the list of losses numbers it.
     search: Option<u64>,
+    /// How many losses had ever been listed when that began, and from which step on it is worth
+    /// a place in the bookmark.
+    search_began: (u64, u64),
     /// Whether the spilled chunks come first in the next turn, since the thinned log used up the last.
     is_spilled_next: bool,
     /// How many steps there have been since the start.
@@ -117,7 +122,7 @@ impl Scrub {
         // The newer slots are on the disk, and would use up the share of the archive.
         let mut moved = Runs::default();
         let newest_thinned = moved.insert(log.start().0..log.thinned_below().0).then_some(moved);
-        Self {
+        let mut scrub = Self {
             blocks: Pass::first(&bookmark.blocks, block_numbers(held.blocks), FIRST_DISK_BYTES),
             log: Pass::first(&bookmark.log, log.start().0..log.len().0, FIRST_DISK_BYTES),
             // The start has just read the whole chunk store.
@@ -133,11 +138,37 @@ impl Scrub {
                 FIRST_OLD_BLOCK_BYTES,
             ),
             ..Self::default()
+        };
+        let (count, search) = (held.losses.look(|lost| lost.count), held.losses.search_wanted());
+        if let Some(Search { left, .. }) = bookmark.search.clone().filter(|it| it.losses == count) {
+            (scrub.search, scrub.search_began) = (search, (count, 0));
+            let Self { blocks, log, chunks, thinned, spilled, old_blocks, .. } = &mut scrub;
+            chunks.has_ended = true;
+            for (pass, left) in [blocks, log, thinned, spilled, old_blocks].into_iter().zip(left) {
+                pass.has_ended = search.is_some();
+                left.iter()
+                    .filter(|_| search.is_some())
+                    .for_each(|it| _ = pass.owed.insert(it.clone()));
+            }
         }
+        scrub
     }
 
     /// Where a start should go on.
     pub fn bookmark(&self) -> Bookmark {
+        let Self {
+            blocks, log, thinned, spilled, old_blocks, search_began: (losses, from), ..
+        } = self;
+        // What a pass owes is in its place already. One that has not begun has all left.
+        let left = |pass: &Pass| match pass.has_ended {
+            true => Some(Runs::default()),
+            false => pass.left.clone(),
+        };
+        let search = || {
+            let [blocks, log, thinned, spilled, old] =
+                [blocks, log, thinned, spilled, old_blocks].map(left);
+            Some(Search { losses: *losses, left: [blocks?, log?, thinned?, spilled?, old?] })
+        };
         Bookmark {
             blocks: self.blocks.place(),
             log: self.log.place(),
@@ -145,6 +176,7 @@ impl Scrub {
             spilled: self.spilled.place(),
             old_blocks: self.old_blocks.place(),
             round: None,
+            search: self.search.filter(|_| self.steps >= *from).and_then(|_| search()),
         }
     }
 
@@ -175,7 +207,9 @@ impl Scrub {
     }
 
     fn begin_search(&mut self, search: Option<u64>, held: Holdings) {
-        let old = std::mem::replace(self, Self { search, steps: self.steps, ..Self::default() });
+        let (steps, count) = (self.steps, held.losses.look(|lost| lost.count));
+        let search_began = (count, steps + u64::from(STEPS_BETWEEN_WRITES));
+        let old = std::mem::replace(self, Self { search, search_began, steps, ..Self::default() });
         let Some(suspects) = held.losses.look(|lost| lost.suspects.clone()) else { return };
         if !suspects.contains(&(EVERYTHING.end - 1)) {
             // The survey lists their packs again if any is missed.

@@ -66,6 +66,7 @@ pub fn fsck_shard(
         store.fill_gaps()?;
         // This saves the catalogue without the packs that have failed.
         store.maintain()?;
+        store.survey()?;
         // Without its note, a segment is scanned at the next start, which lists only intact frames.
         let files = Files::new(disk);
         for segment in files.list("slots")? {

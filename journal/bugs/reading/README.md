@@ -3,6 +3,8 @@
 Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/reading/README.md) may have replaced the fix.
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
+- [A bucket lacked proofs or batches, and nothing said so](a-bucket-lacked-proofs-in-silence.md)
+- [A bucket's old proofs fell short of a higher `agree` for good](old-proofs-fell-short-of-a-higher-agree.md)
 - [A change of `agree` stopped a payee's statements](changed-agree-stopped-statements.md)
 - [A current page that was cut short](current-page-cut-short.md)
 - [A fallback kept its first reason](a-fallback-kept-its-first-reason.md)
@@ -18,10 +20,12 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A late mirror said "try again" for ever](a-late-mirror-never-answered.md)
 - [A late task split honest validators on a clean batch](late-task-splits-validators.md)
 - [A liar that trickled a receipt could hold a client for ever](liar-that-trickles.md)
+- [A liar's miscoded batch ended offline reads for good](a-liars-batch-ended-offline-reads.md)
 - [A limited read pointed past a slot that it had cut short](limited-read-skipped-the-rest-of-a-slot.md)
 - [A long poll skipped saved payments](long-poll-skipped-a-page.md)
 - [A look back began anew at each restart](look-back-begins-anew.md)
 - [A lost request was waited for as long as the outage had lasted](lost-request-waited-for.md)
+- [A lost shard's invalid batches were never fetched again](a-lost-shards-invalid-batches.md)
 - [A mirror forgot its `--from`](a-mirror-forgot-its-first-slot.md)
 - [A mirror raised no alarm at a fork of the log](mirror-follows-a-fork.md)
 - [A mirror's barrier did not pass for three minutes](a-mirrors-barrier-did-not-pass.md)
@@ -38,6 +42,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A removed mirror's client kept its access](removed-mirrors-client-kept-access.md)
 - [A retry of a read got the prefix of a request that had been cut short](retry-got-an-unchecked-page.md)
 - [A second archive made a sound offline read fail](second-archive-failed-an-offline-read.md)
+- [A shard that could not list its slots had them all archived twice](a-shard-that-could-not-list.md)
 - [A shard that heard no validator kept its share of the batches](cut-shard-kept-its-turn.md)
 - [A slow current read failed midway when the quorum went](slow-current-read-fails-midway.md)
 - [A small page kept the log that it had passed in memory](small-page-holds-the-log.md)
@@ -66,6 +71,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One mirror forged a statement with an old list of mirrors](early-list-forged-a-statement.md)
 - [One read by topic made a gateway's reads of the whole log wait for checkpoints](whole-reads-waited-for-checkpoints.md)
 - [One reader of thinned slots held up the others (partly open)](recalls-without-turns.md)
+- [One silent mirror kept another's missed blocks from being proven](a-silent-mirror-stopped-old-proofs.md)
 - [Payments were called foreign although their view keys had come](foreign-by-stale-view-keys.md)
 - [Readers of a bucket that hung held up every other client](readers-of-a-hung-bucket.md)
 - [Readers that looked back at once blocked all reads of a gateway](look-backs-that-blocked-their-connection.md)

@@ -3,6 +3,7 @@
 Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/storage/README.md) may have replaced the fix.
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
+- [`fsck` failed for ever after the tree had been repaired](fsck-failed-after-a-repaired-tree.md)
 - [A bad pack hid the loss of its second copy](second-copy-lost-unseen.md)
 - [A bucket that hung stopped a validator from serving anybody](hung-listing.md)
 - [A bucket that was kept did not serve at once, and was restored all the same](kept-bucket-restored.md)
@@ -34,7 +35,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A passed `fsck` counted as failed after a power cut](passed-fsck-came-back-as-failed.md)
 - [A peer passed on a cue that was old, or incomplete](cue-heard-from-a-peer.md)
 - [A proxy's page passed for the bucket's answer](a-proxys-page-passed-for-the-bucket.md)
+- [A read of the scrub that hung stopped thinning and uploads](a-hung-scrub-stopped-uploads.md)
 - [A rebuild hid one loss and caused another](a-rebuild-that-hid-losses.md)
+- [A rebuild skipped the archived pieces of an index, and no listing missed one](rebuild-skipped-archived-pieces.md)
+- [A repaired shard was slow to read for good](repairs-and-new-packs-shared-pages.md)
+- [A restart began a search anew, and short runs never moved the scrub](a-restart-began-a-search-anew.md)
 - [A restart forgot damage that was already found](a-restart-forgot-found-damage.md)
 - [A restart forgot damage, although the witness answered](witness-was-not-told-of-damage.md)
 - [A restored archive served its slots up to a hundred times slower](repairs-in-overlapping-packs.md)
@@ -75,6 +80,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Packs stayed passed over long after an outage, and were called damaged](passed-over-for-too-long.md)
 - [Reading back made a validator stop voting sooner while its bucket was down](outage-stopped-votes-sooner.md)
 - [Reads that failed now and then kept the cue away for good](pass-that-never-ends.md)
+- [Repaired damage held the alarm on, and a shard never showed any](repaired-damage-held-the-alarm.md)
 - [Repairs of a lost archive filled the disk](repairs-that-filled-the-disk.md)
 - [Repairs were archived under the name that could not be read](second-copy-under-an-unreadable-name.md)
 - [Repairs were not read back after the manifest was lost](repairs-after-a-lost-manifest.md)

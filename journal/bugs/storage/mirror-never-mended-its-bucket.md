@@ -14,8 +14,8 @@ seconds, and strikes a bad pack of proofs, which has it gathered again. `fsck` r
 as a reader would, and holds the proofs against the catalogue. A damaged pack counts as repaired only if sound
 ones hold all its slots. `--rebuild` copies the lost slots itself.
 
-**What is left.** `fsck` does not report blocks whose proofs have never been put, or were struck as missing
-and are still being gathered.
+**Later.** `fsck` still passed blocks whose proofs had never been put. [One list of gaps](../../decisions/storage/one-list-of-gaps.md)
+has since replaced the striking, and also made a late mirror put lost handovers again.
 
 **Cost.** Up to 2 MB a second for each section while its pass runs.
 

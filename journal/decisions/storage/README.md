@@ -18,6 +18,7 @@ Disks, the archive, and restoring what is lost. The rules are under [storage](..
 - The safety journal knows how long the log was, so [a lost log is noticed](a-lost-log.md).
 - [A disk that hangs is reported, and a log that hangs drops lines](hung-logs-and-disks.md).
 - [Nothing is deleted before another copy has been read back](reading-back-before-deleting.md). A mirror has [several packs in flight](packs-in-flight.md) for that.
+- [Each section says what it owes, and one check reads that](one-list-of-gaps.md). What a bucket lacks is a gap on the list of losses.
 - [Small files have one writer](one-writer-for-small-files.md), whose draft is its lock.
 
 ## Superseded

@@ -52,6 +52,8 @@ impl Shard {
         let surveying = pool("surveying", SURVEYING_THREADS)?;
         let maintained = stores.clone();
         threads.maintain(move || maintained.store.maintain())?;
+        let surveyed = stores.clone();
+        threads.maintain(move || surveyed.store.survey())?;
         let (scrubbed, mut turns) = (stores.clone(), BucketTurns::new(mesh.clone()));
         threads.maintain(move || {
             scrubbed.store.scrub(&mut turns);

@@ -282,7 +282,7 @@ fn damage_that_is_found_while_the_disk_takes_no_write_is_remembered_by_the_witne
         };
         let search = |store: &Store| {
             while store.health().is_searching {
-                store.maintain(Maintenance::Archive).unwrap();
+                store.maintain(Maintenance::Scrub).unwrap();
             }
         };
         let (store, mut gate) = start(&history);

@@ -84,7 +84,7 @@ impl World {
             stores.note_summary(&summary);
         }
         let Some(process) = &self.hosts[host].process else { return };
-        let [chunks, archive, shares, blocks, ..] =
+        let [chunks, scrub, archive, shares, blocks, ..] =
             Maintenance::ALL.map(|job| process.store.maintain(job).unwrap_or(false));
         if chunks {
             self.check_holding(host);
@@ -95,7 +95,7 @@ impl World {
             self.truth.signed.on_restored(machine.id);
             self.check_restored(host);
         }
-        let next = self.within(if chunks || archive || shares || blocks {
+        let next = self.within(if chunks || scrub || archive || shares || blocks {
             CHORES_EVERY / 100
         } else {
             CHORES_EVERY

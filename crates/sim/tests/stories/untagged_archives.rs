@@ -106,7 +106,7 @@ fn k_forged_archives_mislead_no_new_disk_and_are_repaired() {
     (1..4).for_each(|id| forge(&cluster, id, slot));
     upgrade(&mut cluster);
     // The walk after the upgrade takes the forged packs into the catalogues.
-    (1..4).for_each(|id| _ = cluster.stores(id).store().maintain(Maintenance::Archive).unwrap());
+    (1..4).for_each(|id| _ = cluster.stores(id).store().maintain(Maintenance::Scrub).unwrap());
     assert!(recoded_roots(&cluster, slot)[..3].iter().all(|root| *root != before[0]));
 
     // With validator 6 away, there are k forged chunks and fewer true ones.

@@ -209,15 +209,22 @@ impl ShardStore {
     pub fn maintain(&self) -> Result<bool> {
         let mut uploaded = self.uploaded.lock();
         uploaded.age();
-        let Packs { access, catalogue, .. } = &self.remote.packs;
         self.files.probe();
         self.reserve.grow(self.local.bytes());
         self.room.store(self.files.room().unwrap_or(0), SeqCst);
-        access.probe(self.local.is_crowded() || self.has_gap(0..u64::MAX));
         let moved = Error::unless_of_archive(self.move_oldest(&mut uploaded));
         let copied = Error::unless_of_archive(self.copy_ahead(1));
-        // Each of these tries may hang, and downloads must not wait for that.
-        let retried = !self.local.is_crowded() && access.retry_unreadable_packs();
+        self.remote.packs.catalogue.save()?;
+        self.losses.save()?;
+        Ok(moved? | copied?)
+    }
+
+    /// Lists the archive, and repeats the reads that have failed. It is like [`Self::maintain`], but
+    /// needs a thread of its own: each call may hang, and uploads must not wait for that.
+    pub fn survey(&self) -> Result<bool> {
+        let Packs { access, catalogue, .. } = &self.remote.packs;
+        access.probe(self.local.is_crowded() || self.has_gap(0..u64::MAX));
+        let retried = access.retry_unreadable_packs();
         let walked = Error::unless_of_archive(catalogue.walk_on());
         let looked = Error::unless_of_archive(self.remote.look().map(|()| false));
         // Whatever would have a validator search its stores has a shard list its folders anew.
@@ -229,7 +236,7 @@ impl ShardStore {
         Error::unless_of_archive(catalogue.publish().map(|()| false))?;
         catalogue.save()?;
         self.losses.save()?;
-        Ok(moved? | copied? | retried | walked? | looked?)
+        Ok(retried | walked? | looked?)
     }
 
     /// Reads a little of the archive to find damage. Call it every 100 ms or so, on another thread

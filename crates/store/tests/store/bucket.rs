@@ -22,6 +22,7 @@ use tidelog_store::{
 
 use crate::{
     history::{History, settings},
+    machine::scrub_and_move,
     s3_server::{NO_SUCH_KEY, Objects, bucket_at, bucket_with, listing, serve},
 };
 
@@ -48,7 +49,7 @@ fn a_mirror_puts_its_packs_and_reads_them_back_four_at_a_time() {
     store.log().append(&history.entries(0..26)).unwrap();
     drop(store);
     let store = open(Settings { log_budget: Some(20_000_000), ..settings });
-    store.maintain(Maintenance::Archive).unwrap();
+    scrub_and_move(&store).unwrap();
     assert!(store.log().thinned_below() > Slot(12) && read_back.load(SeqCst) >= 4);
     assert_eq!(store.health().archive_alarm, None);
 }
@@ -100,7 +101,7 @@ fn pack_ends(objects: &Objects) -> Vec<u64> {
 /// Maintains the `store` until it `is_done`, and says whether 20 tries to copy were enough.
 fn maintain_until(store: &Store, is_done: impl Fn() -> bool) -> bool {
     (0..1000).any(|_| {
-        _ = store.maintain(Maintenance::Archive);
+        _ = scrub_and_move(store);
         _ = store.maintain(Maintenance::UnreadablePacks);
         is_done()
     })

@@ -350,7 +350,7 @@ fn a_page_or_root_that_stays_unreadable_hides_no_pack_and_stops_no_upload_for_lo
         store.put(0, &pack(7)[..1]).unwrap();
         for _ in 0..400 {
             store.leaves(ALL, 1).ok();
-            store.maintain().unwrap();
+            store.maintain().and(store.survey()).unwrap();
         }
         assert!(store.needs_archive(Slot(first_slot(7))), "{path}");
         let mut entries = Vec::from_iter((0..7).flat_map(pack));

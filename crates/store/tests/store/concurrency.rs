@@ -155,7 +155,7 @@ fn thinning_goes_on_while_a_failed_read_is_repeated_and_hangs() {
     let pack = disk.disk.files().into_keys().find(|path| path.starts_with("archive/log/")).unwrap();
     disk.disk.fail_reads(Some(ReadFault::BadSector(pack, 0..1)));
     store.chunk(&history.slots[0].header, Slot(0)).unwrap_err();
-    store.maintain(Maintenance::Archive).unwrap();
+    store.maintain(Maintenance::Scrub).unwrap();
 
     let repeat = || assert!(!store.maintain(Maintenance::UnreadablePacks).unwrap());
     disk.while_stuck_in("read archive/log/", repeat, || {
@@ -163,6 +163,26 @@ fn thinning_goes_on_while_a_failed_read_is_repeated_and_hangs() {
         assert!(!store.log().has_room());
         while store.maintain(Maintenance::Archive).unwrap() {}
         assert!(store.log().has_room() && store.health().has_failed_reads);
+    });
+}
+
+#[test]
+fn thinning_goes_on_while_a_read_of_the_scrub_hangs() {
+    let disk = Arc::new(StickyDisk { disk: MemoryDisk::new(0), trap: Mutex::default() });
+    let settings = Settings { log_budget: Some(2000), ..settings() };
+    let open = || Store::open(disk.clone(), Arc::new(FolderArchive::new(disk.clone())), settings);
+    let (store, history) = (open().unwrap().0, History::of(40, 200));
+    store.log().append(&history.entries(0..40)).unwrap();
+    tidy(&store).unwrap();
+    drop(store);
+
+    let store = open().unwrap().0;
+    let scrub = || (0..10).for_each(|_| _ = store.maintain(Maintenance::Scrub).unwrap());
+    disk.while_stuck_in("read archive/log/", scrub, || {
+        store.log().append(&history.entries(40..80)).unwrap();
+        assert!(!store.log().has_room());
+        while store.maintain(Maintenance::Archive).unwrap() {}
+        assert!(store.log().has_room());
     });
 }
 

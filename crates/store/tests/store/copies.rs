@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use tidelog_core::{Ack, Attestation, Digest, NodeId, Peer, Signature, Slot, ValidatorId};
 use tidelog_store::{
-    ArchiveCopy, Disk, Gap, LogEntry, Maintenance, MemoryDisk, Place, ProvenBlock, Settings,
-    ShardStore, Store,
+    ArchiveCopy, Disk, Gap, LogEntry, MemoryDisk, Place, ProvenBlock, Settings, ShardStore, Store,
 };
 
 use crate::{
     history::{History, settings},
-    machine::Machine,
+    machine::{Machine, scrub_and_move},
     shards::{entries_at, shard_settings},
 };
 
@@ -26,7 +25,7 @@ fn mirror(log_budget: Option<u64>) -> Machine {
 }
 
 fn wait(store: &Store) {
-    (0..3 * STEPS).for_each(|_| _ = store.maintain(Maintenance::Archive).unwrap());
+    (0..3 * STEPS).for_each(|_| _ = scrub_and_move(store).unwrap());
 }
 
 fn copy_of(machine: &Machine) -> ArchiveCopy {
@@ -74,11 +73,11 @@ fn a_mirror_that_catches_up_within_a_budget_calls_its_bucket_under_four_times_fo
     let (machine, history) = (mirror(Some(64_000)), History::of(400, 300));
     let store = machine.open();
     store.blocks().backfill(&history.blocks[1..]).unwrap();
-    store.maintain(Maintenance::Archive).unwrap();
+    scrub_and_move(&store).unwrap();
     let before = machine.archive.calls();
     for slot in 0..800 {
         while !store.log().has_room() {
-            store.maintain(Maintenance::Archive).unwrap();
+            scrub_and_move(&store).unwrap();
         }
         store.log().append(&history.entries(slot..slot + 1)).unwrap();
     }
@@ -123,7 +122,7 @@ fn a_shards_bucket_gets_each_slot_once_also_across_a_restart() {
             ShardStore::open(machine.disk.clone(), machine.archive.clone(), machine.settings);
         let store = store.unwrap();
         store.put(0, some).unwrap();
-        (0..STEPS).for_each(|_| _ = store.maintain().unwrap());
+        (0..STEPS).for_each(|_| _ = store.maintain().and(store.survey()).unwrap());
         assert_eq!(copied(&machine, 0..900), entries[..30 * (round + 1)]);
         uploaded += store.health().uploaded_bytes;
     }

@@ -360,7 +360,7 @@ fn a_shard_shows_a_gap_and_fails_fsck_until_its_bucket_has_the_slot_again() {
     let run = |store: &ShardStore, steps| {
         for _ in 0..steps {
             store.scrub(&mut AnyTime);
-            store.maintain().unwrap();
+            store.maintain().and(store.survey()).unwrap();
         }
     };
     let is_clean = |machine: &Machine| {

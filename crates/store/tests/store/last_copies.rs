@@ -13,7 +13,7 @@ use crate::{
     copies::proven,
     gaps::prove_gaps,
     history::{History, decide, settings, vote},
-    machine::{Machine, produce},
+    machine::{Machine, produce, scrub_and_move},
     shards,
 };
 
@@ -215,7 +215,7 @@ fn a_cached_pack_does_not_let_a_chunk_go() {
     let machine =
         copy(&grown, Settings { block_budget: grown.settings.block_budget, ..tight(&grown) });
     let store = machine.open();
-    while store.maintain(Maintenance::Archive).unwrap() {}
+    while scrub_and_move(&store).unwrap() {}
     let slots = || (0..).zip(&history.slots);
     slots().for_each(|(slot, _)| assert!(store.log().read(Slot(slot)).unwrap().is_some()));
     let packs = machine.files_in("archive/log/");
@@ -244,7 +244,7 @@ fn what_a_disk_has_long_refused_to_delete_is_read_back_again() {
         let (disk, archive) = (machine.disk.clone(), bucket.archive.clone());
         let step: Box<dyn Fn()> = if role == Role::Shard {
             let store = ShardStore::open(disk, archive, machine.settings).unwrap();
-            Box::new(move || drop(store.maintain()))
+            Box::new(move || drop(store.maintain().and(store.survey())))
         } else {
             let (store, _) = Store::open(disk, archive, machine.settings).unwrap();
             Box::new(move || Maintenance::ALL.iter().for_each(|it| drop(store.maintain(*it))))

@@ -10,7 +10,7 @@ use tidelog_store::{
 
 use crate::{
     history::{History, settings},
-    machine::{Machine, tidy},
+    machine::{Machine, scrub_and_move, tidy},
     survey::is_sound,
 };
 
@@ -69,7 +69,7 @@ fn with_many_folders() -> Machine {
 }
 
 pub fn step(store: &Store) {
-    for kind in [Maintenance::Archive, Maintenance::UnreadablePacks] {
+    for kind in [Maintenance::Scrub, Maintenance::Archive, Maintenance::UnreadablePacks] {
         store.maintain(kind).unwrap();
     }
 }
@@ -157,6 +157,49 @@ fn a_validator_that_restarts_every_minute_still_comes_to_its_oldest_pack() {
     };
     assert!(!finds_it_within_a_minute(), "the archive is too small for this test");
     assert!(finds_it_within_a_minute());
+}
+
+#[test]
+fn a_validator_that_restarts_every_twenty_seconds_still_comes_to_its_oldest_pack() {
+    let machine = long_archive();
+    damage(&machine, &oldest_pack(&machine));
+    let finds_it = |_| {
+        machine.disk.power_cut();
+        let store = machine.open();
+        (0..STEPS_A_MINUTE / 3).for_each(|_| step(&store));
+        has_found_loss(&store)
+    };
+    assert!((0..20).any(finds_it));
+}
+
+#[test]
+fn a_search_goes_on_after_each_restart_and_skips_nothing() {
+    for is_damaged in [false, true] {
+        let machine = with_many_folders();
+        if is_damaged {
+            damage(&machine, &machine.files_in("archive/log/000000/000/")[1]);
+        }
+        leave_fsck_note(&machine);
+        let run = |_| {
+            machine.disk.power_cut();
+            let store = machine.open();
+            (0..STEPS_A_MINUTE / 5).for_each(|_| step(&store));
+            (gives_cue(&store) || has_found_loss(&store)).then(|| has_found_loss(&store))
+        };
+        assert_eq!(run(0), None, "the archive is too small for this test");
+        assert_eq!((0..10).find_map(run), Some(is_damaged));
+    }
+}
+
+#[test]
+fn fsck_fails_on_a_damaged_bookmark_and_a_rebuild_has_everything_searched() {
+    let machine = Machine::new(settings());
+    drop(machine.open());
+    machine.disk.write(BOOKMARK, 0, &[0xa5; 500]).unwrap();
+    assert_eq!(machine.fsck().damaged_files, [BOOKMARK]);
+    let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
+    assert!(tidelog_store::rebuild(disk, archive, machine.settings).unwrap().is_clean());
+    assert!(machine.open().health().is_searching);
 }
 
 #[test]
@@ -300,7 +343,7 @@ fn no_power_cut_while_the_bookmark_is_replaced_begins_a_search() {
         let store = machine.open();
         machine.disk.cut_power_after(changes);
         for _ in (0..MOST_STEPS).take_while(|_| !gives_cue(&store)) {
-            store.maintain(Maintenance::Archive).ok();
+            scrub_and_move(&store).ok();
         }
         store.keep_bookmark().ok();
         let is_paid = !has(&machine, "findings-");

@@ -112,16 +112,22 @@ impl Machine {
 /// Does the maintenance of the chunks, the archive and the shares until it has nothing more to do.
 pub fn tidy(store: &Store) -> Result<()> {
     while store.maintain(Maintenance::Chunks)?
-        | store.maintain(Maintenance::Archive)?
+        | scrub_and_move(store)?
         | store.maintain(Maintenance::Shares)?
         | store.maintain(Maintenance::UnreadablePacks)?
     {}
     Ok(())
 }
 
+/// Does one step of the scrub and one of the log's upkeep, and says whether there is more to do.
+pub fn scrub_and_move(store: &Store) -> Result<bool> {
+    let [scrubbed, moved] = [Maintenance::Scrub, Maintenance::Archive].map(|it| store.maintain(it));
+    Ok(scrubbed? | moved?)
+}
+
 /// Does one step of all the maintenance that reads the archive, and says whether there is more to do.
 pub fn archive_step(store: &Store) -> Result<bool> {
-    let has_more = store.maintain(Maintenance::Archive);
+    let has_more = scrub_and_move(store);
     Ok(store.maintain(Maintenance::UnreadablePacks)? | has_more?)
 }
 

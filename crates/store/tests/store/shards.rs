@@ -37,7 +37,7 @@ fn open(machine: &Machine) -> ShardStore {
 }
 
 pub fn tidy(store: &ShardStore) -> Result<()> {
-    while store.maintain()? {}
+    while store.maintain()? | store.survey()? {}
     Ok(())
 }
 
@@ -121,6 +121,29 @@ fn a_shard_reads_no_pack_to_list_its_slots_or_to_say_that_it_lacks_one() {
         }
     });
     assert_eq!((reads, store.losses()), (0, 0));
+}
+
+#[test]
+fn slots_that_were_fetched_again_among_new_ones_take_few_reads_of_the_archive() {
+    let settings =
+        Settings { log_budget: Some(1_000_000), segment_bytes: 30_000, ..shard_settings() };
+    let machine = Machine::with(MemoryDisk::new(0), settings);
+    let (store, entry) = (open(&machine), entries_at([0]).remove(0));
+    let at = |slot| LogEntry { leaf: Leaf { slot: Slot(slot), ..entry.leaf }, ..entry.clone() };
+    // Repairs go from slot 100,000 back, while new slots go on from 200,000.
+    for step in 0..200 {
+        let slots = (0..25)
+            .flat_map(|it| [99_900 - 100 * step, 200_000 + 100 * step].map(|first| first + 4 * it));
+        store.put(0, &Vec::from_iter(slots.map(at))).unwrap();
+        tidy(&store).unwrap();
+    }
+    drop(store);
+    let (pages, store) = (machine.files_in("archive/catalogue/0").len(), open(&machine));
+    store.leaf(Slot(0)).unwrap();
+    let before = machine.archive.calls();
+    assert_eq!(store.read(Slot(99_900)).unwrap(), Some(at(99_900)));
+    let calls = machine.archive.calls() - before;
+    assert!(pages > 15 && calls < 8, "{calls} calls beside {pages} pages");
 }
 
 #[test]

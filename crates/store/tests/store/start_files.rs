@@ -122,7 +122,12 @@ impl Running {
 
 fn maintain(store: &Store, steps: usize) {
     for _ in 0..steps {
-        let kinds = [Maintenance::Archive, Maintenance::StartFiles, Maintenance::UnreadablePacks];
+        let kinds = [
+            Maintenance::Scrub,
+            Maintenance::Archive,
+            Maintenance::StartFiles,
+            Maintenance::UnreadablePacks,
+        ];
         drop(kinds.map(|kind| store.maintain(kind)));
     }
 }

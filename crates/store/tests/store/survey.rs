@@ -66,7 +66,9 @@ pub fn is_sound(store: &Store) -> bool {
 }
 
 pub fn maintain(store: &Store, steps: usize) {
-    for kind in [Maintenance::Archive, Maintenance::UnreadablePacks].repeat(steps) {
+    for kind in
+        [Maintenance::Scrub, Maintenance::Archive, Maintenance::UnreadablePacks].repeat(steps)
+    {
         store.maintain(kind).unwrap();
     }
 }

@@ -26,7 +26,9 @@ impl Turns for Reads {
 }
 
 fn step(store: &Store, reads: u32) {
-    while store.maintain_in_turns(Maintenance::Archive, &mut Reads(reads)).unwrap()
+    let in_turns = |kind| store.maintain_in_turns(kind, &mut Reads(reads)).unwrap();
+    while in_turns(Maintenance::Scrub)
+        | in_turns(Maintenance::Archive)
         | store.maintain(Maintenance::UnreadablePacks).unwrap()
     {}
 }

@@ -1,12 +1,12 @@
 //! Files and packs that stay unreadable. They count as damaged, so there is no cue while one is needed.
 
 use tidelog_core::Slot;
-use tidelog_store::{Accused, Disk, Maintenance, ReadFault};
+use tidelog_store::{Accused, Disk, ReadFault};
 
 use crate::{
     cue::{BLOCKS, STEPS_TO_SCRUB, aged, await_the_cue},
     history::History,
-    machine::Machine,
+    machine::{Machine, scrub_and_move},
     validator::{Role, Validator},
 };
 
@@ -231,7 +231,7 @@ fn thinning_waits_for_no_further_read_of_a_pack_that_has_failed() {
     let (log, before) = (validator.store.log(), machine.archive.refusals());
     log.append(&history.entries(log.len().0..history.slots.len() as u64)).unwrap();
     assert!(!log.has_room());
-    while validator.store.maintain(Maintenance::Archive).unwrap() && !log.has_room() {}
+    while scrub_and_move(&validator.store).unwrap() && !log.has_room() {}
     assert!(log.has_room());
     let reads = machine.archive.refusals() - before;
     assert_eq!(reads, 0, "the download had no room until those reads had ended");

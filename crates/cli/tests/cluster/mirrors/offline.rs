@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use tidelog_core::Position;
 use tokio::runtime::Runtime;
@@ -99,7 +100,7 @@ impl Archived {
 
     /// How many gaps the status of `node` names, once it has opened its stores.
     fn gaps(&self, node: usize) -> Option<u64> {
-        let status = self.cluster.status(node);
+        let status: Value = serde_json::from_str(&self.cluster.get(node, "/v1/status").1).ok()?;
         let lacks_any = status["detail"].as_str()?.contains("its archive lacks");
         let slots = status["uncopied_slots"].as_u64()? + status["unproven_slots"].as_u64()?;
         (status["state"] == "mirroring" && status["archive_bytes"] != 0)
@@ -367,20 +368,15 @@ fn every_section_of_a_bucket_fails_fsck_when_harmed_and_is_whole_again_once_no_g
         let ends = archived.objects.all().into_keys().filter(|it| it.starts_with("5/log/"));
         ends.filter_map(|it| it.split('-').nth(1)?.parse().ok()).max() >= Some(last)
     });
-    let harms: [fn(Vec<u8>) -> Option<Vec<u8>>; 2] = [
-        |mut pack| {
-            *pack.last_mut()? ^= 1;
-            Some(pack)
-        },
-        |_| None,
-    ];
     let sections = [(MIRROR, "log"), (MIRROR, "proofs"), (MIRROR, "handovers"), (5, "log")];
-    for (harm, (node, section)) in harms.iter().flat_map(|harm| sections.map(|it| (harm, it))) {
+    for (is_kept, (node, section)) in [true, false].map(|one| sections.map(|it| (one, it))).concat()
+    {
         archived.cluster.terminate(node);
         let mut objects = archived.objects.all().into_iter();
         let prefix = format!("{node}/{section}/");
-        let first = objects.find(|it| it.0.starts_with(&prefix)).expect(section);
-        archived.objects.set(&first.0, harm(first.1.clone()));
+        let mut first = objects.find(|it| it.0.starts_with(&prefix)).expect(section);
+        *first.1.last_mut().unwrap() ^= 1;
+        archived.objects.set(&first.0, is_kept.then_some(first.1));
         let check = fsck(&archived, node);
         let said = String::from_utf8_lossy(&check.stderr);
         assert!(
@@ -515,6 +511,22 @@ fn blocks_that_a_mirror_has_missed_or_that_too_few_had_attested_to_are_proven_la
     let offline = archived.serve(&[MIRROR]);
     let verdict = archived.cluster.piped(&["verify", "-"], offline.ok(&statement).as_bytes());
     assert_eq!(payments_in(&verdict).len(), 81);
+}
+
+#[test]
+fn missed_blocks_are_proven_while_another_mirror_is_silent() {
+    let mut archived = Archived::new(3, 0);
+    archived.cluster.kill(MIRROR);
+    archived.pay(130);
+    archived.cluster.signal(6, Signal::STOP);
+    archived.cluster.start(MIRROR);
+    let mut others = 0;
+    until("the bucket has their proofs", || {
+        // New blocks keep the mirror waiting for the silent one.
+        others += 1;
+        archived.cluster.submit(0, &format!("other {others}"));
+        archived.has_all(&[MIRROR], &["proofs"])
+    });
 }
 
 /// With the other mirrors down, no block can be proven, so the count cannot fall to nothing meanwhile.

@@ -151,6 +151,8 @@ pub mod dealing {
     pub const MOST_OWED_BYTES: usize = 128_000_000;
     /// What a shard held is fetched again once it has been silent for this long. A restart is quicker.
     pub const GONE: Duration = Duration::from_secs(10);
+    /// The same for one that runs and cannot say what it holds, since its archive is down.
+    pub const UNLISTED: Duration = Duration::from_secs(3600);
     /// How long the shards get to list their slots while new ones wait for that.
     pub const RECOUNT: Duration = Duration::from_secs(1);
 }

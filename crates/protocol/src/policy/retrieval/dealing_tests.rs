@@ -295,7 +295,6 @@ fn a_coordinator_that_has_lost_its_disk_has_nothing_downloaded_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_shard_that_restarts_while_its_archive_is_down_has_nothing_downloaded_again() {
     let again = [false, true].map(|cannot_list| {
         let mut mirror = Mirror::new(0, 4, 60.0);
@@ -304,8 +303,22 @@ fn a_shard_that_restarts_while_its_archive_is_down_has_nothing_downloaded_again(
         (mirror.shards[1].generation, mirror.shards[1].cannot_list) = (1, cannot_list);
         mirror.settle(60).1 - downloads
     });
-    assert_eq!(again[0], 0.0);
-    assert!(again[1] == 0.0, "known issue: {:.2} of the log is downloaded again", again[1]);
+    assert_eq!(again, [0.0; 2]);
+}
+
+#[test]
+fn what_one_shard_has_lost_is_fetched_once_another_can_list_its_slots_again() {
+    let mut mirror = Mirror::new(0, 4, 60.0);
+    mirror.run(10, 100.0);
+    mirror.settle(2);
+    let end = Slot(mirror.log.len() as u64);
+    (mirror.shards[1].cannot_list, mirror.shards[2].generation) = (true, 1);
+    mirror.shards[2].held.clear();
+    mirror.settle(30);
+    assert!(mirror.dealer.unheld(Slot(0)..end) > 0);
+    mirror.shards[1].cannot_list = false;
+    let (_, downloads) = mirror.settle(30);
+    assert!(mirror.holds_all_before(end) && downloads < 1.35, "{downloads}");
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tidelog_core::{NodeId, Slot};
 
 use super::shards::Shards;
-use crate::policy::parameters::retrieval::dealing::{GONE, RECOUNT};
+use crate::policy::parameters::retrieval::dealing::{GONE, RECOUNT, UNLISTED};
 use crate::wire::dealing::{Deal, SURVEY_SLOTS};
 
 struct Survey {
@@ -41,6 +41,8 @@ pub(super) struct Surveys {
     unaudited: Slot,
     /// Whether another audit follows. One that began anew at once might never reach old slots.
     pub is_audit_due: bool,
+    /// Since when the audit has lacked the answer of a shard that runs.
+    unlisted_since: Option<Duration>,
 }
 
 impl Surveys {
@@ -69,6 +71,7 @@ impl Surveys {
     ) -> Vec<Slot> {
         let start = self.uncounted.start.max(retrieved.end);
         let recount = start..self.uncounted.end.min(wanted).min(start.plus(SURVEY_SLOTS as u64));
+        self.ask_again(now, shards, deals);
         match self.open.take_if(|it| it.awaited.is_empty() || now >= it.until) {
             Some(ended) if ended.is_recount => self.uncounted.start = ended.slots.end,
             Some(ended) => {
@@ -101,6 +104,18 @@ impl Surveys {
             None => {}
         }
         Vec::new()
+    }
+
+    /// Keeps an audit open for a shard that runs. Its slots would otherwise be archived twice for good.
+    fn ask_again(&mut self, now: Duration, shards: &Shards, deals: &mut Vec<(NodeId, Deal)>) {
+        let Some(audit) = self.open.as_mut().filter(|it| !it.is_recount) else { return };
+        audit.awaited.retain(|id| shards.get(id).is_some_and(|it| !it.is_gone));
+        if audit.awaited.is_empty() {
+            self.unlisted_since = None;
+        } else if now >= audit.until && now < *self.unlisted_since.get_or_insert(now) + UNLISTED {
+            audit.until = now + GONE;
+            deals.extend(audit.awaited.iter().map(|id| (*id, audit.deal())));
+        }
     }
 
     fn begin(&mut self, survey: Survey, deals: &mut Vec<(NodeId, Deal)>) {

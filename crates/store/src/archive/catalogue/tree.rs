@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Result,
-    archive::name::{PackPath, Section, VOLUME_SLOTS},
+    archive::name::{FOLDER_SLOTS, PackPath, Section, VOLUME_SLOTS},
     disk::folder_of,
     format::Draft,
 };
@@ -51,13 +51,35 @@ impl OpenVolume {
             bytes += Draft::size_of(&entry);
             self.entries.push(entry);
             if bytes >= PAGE_BYTES || is_ending && index + 1 == count {
-                let page = Node::Page(std::mem::take(&mut self.entries));
-                self.pages.push(nodes.put(self.section, page)?);
-                bytes = 0;
+                // Repairs and new packs come mixed. A page with both would span all slots between
+                // them, and each read of one of those would fetch it.
+                let mut page = std::mem::take(&mut self.entries);
+                for _ in (0..2).filter(|_| !is_ending || index + 1 < count) {
+                    self.entries.extend(split_off_far(&mut page));
+                }
+                self.pages.push(nodes.put(self.section, Node::Page(page))?);
+                bytes = self.entries.iter().map(Draft::size_of).sum();
             }
         }
         Ok(())
     }
+}
+
+/// If most of what `entries` span is one hole, takes out those on its lighter side.
+fn split_off_far(entries: &mut Vec<Entry>) -> Vec<Entry> {
+    let mut firsts = Vec::from_iter(entries.iter().map(|it| it.name().first.0));
+    firsts.sort_unstable();
+    let Some((hole, from)) = firsts.windows(2).map(|it| (it[1] - it[0], it[1])).max() else {
+        return Vec::new();
+    };
+    if hole < FOLDER_SLOTS || 2 * hole < firsts[firsts.len() - 1] - firsts[0] {
+        return Vec::new();
+    }
+    let is_later = |it: &Entry| it.name().first.0 >= from;
+    let weigh =
+        |later| entries.iter().filter(|it| is_later(it) == later).map(Draft::size_of).sum::<u64>();
+    let is_later_lighter = weigh(true) < weigh(false);
+    entries.extract_if(.., |it| is_later(it) == is_later_lighter).collect()
 }
 
 fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
