@@ -84,17 +84,20 @@ def test_a_gateway_of_the_last_release_is_asked_without_the_tail_and_the_next_ge
     def answer(path: str) -> list[bytes]:
         query = parse_qs(urlsplit(path).query)
         start = int(query["from"][0])
-        if (is_old := start == 1) and "tail" in query:
-            detail = b'{"detail": "there is no parameter `tail`; this path takes from"}'
-            return [b"HTTP/1.1 400 Bad Request\r\n\r\n", detail]
+        unknown = [it for it in query if it in ("tail", "discarded")]
+        if (is_old := start == 1) and unknown:
+            detail = f'{{"detail": "there is no parameter `{unknown[0]}`; this path takes from"}}'
+            return [b"HTTP/1.1 400 Bad Request\r\n\r\n", detail.encode()]
         served.append(query.get("tail"))
         page = {"entries": [{"slot": start, "index": 0, "data": ""}], "next": start + 1}
         tail = {} if is_old else {"tail": f"tail {start}"}
         return [OK, json.dumps(page | tail | {"retrieved": 3}).encode()]
 
     with http_port(answer) as address:
-        assert [it.slot for it in Gateway(address).read(topic="bob")] == [0, 1, 2]
-    assert served == [None, None, ["tail 0"]]
+        for discarded in None, 0:
+            read = Gateway(address).read(topic="bob", discarded=discarded)
+            assert [it.slot for it in read] == [0, 1, 2]
+    assert served == [None, None, ["tail 0"]] * 2
 
 
 def test_a_reader_without_view_keys_warns_and_a_client_finds_them_by_the_variable(

@@ -8,7 +8,7 @@ from conftest import client_of
 from grpclib import Status
 from ports import denying_port, grpc_port, hung_port, saying, thin_link
 
-from tidelog import Client
+from tidelog import Client, Gateway
 
 
 def saved_at_0(cluster, transaction):
@@ -51,11 +51,18 @@ def test_an_answer_that_takes_many_timeouts_arrives_beside_a_spare_that_hangs_or
         assert [it.result() == saved.entry for it in calls] == [True] * 3
 
 
-@pytest.mark.xfail(raises=TimeoutError, strict=True, reason="known issue")
 def test_an_upload_that_is_still_moving_outlasts_the_timeout(cluster):
     # It takes 25 s or more.
     with thin_link(cluster.addresses[0], 1e9, upward=20_000) as thin:
         client_of(thin, cluster=cluster, timeout=3).submit(bytes(range(250)) * 2000)
+
+
+def test_an_upload_to_a_gateway_that_is_still_moving_outlasts_the_timeout(local):
+    local.start_gateway()
+    Gateway(local.gateway).pay("first", b"1")
+    # It takes 19 s or more.
+    with thin_link(f"http://{local.gateway}", 1e9, upward=50_000) as thin:
+        Gateway(thin, timeout=15).pay("large", bytes(950_000))
 
 
 @pytest.mark.parametrize("count", [1, 4])

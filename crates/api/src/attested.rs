@@ -32,6 +32,7 @@ impl From<core::AttestedPage> for AttestedPage {
             slots: part.slots.into_iter().map(write_slot).collect(),
             order_path: path(&part.order_path),
             topics_path: path(&part.topics_path),
+            batch_bytes: 0,
         };
         Self {
             blocks: page.blocks.iter().map(Into::into).collect(),

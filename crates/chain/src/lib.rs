@@ -36,7 +36,7 @@ mod window;
 
 pub use calls::{Action, Answer, CallId, Question};
 pub use data::{ContentHash, KeyHash, KeyRecord, Link, Number, Request, Signing, Tip, Verdict};
-pub use payer::{Config, Output, Payer, Role};
+pub use payer::{Config, KEY_BYTES, Output, Payer, Role};
 pub use rules::{
     Admission, Age, Backlog, Change, GRPC_ENTRY_BYTES, GRPC_PAGE_BYTES, Horizon, LONGEST_STEP,
     Lists, Outbox, Packed, Packing, Pending, Postponed, Preceding, Predecessors, Reach, Retention,

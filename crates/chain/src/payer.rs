@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{
-    Beat, CarryEvent, Counting, Digest, PayerHeader, PayerSigner, Room, SealError, Signature,
-    SignedBatch, Term, Timestamp, ValidatorId, Verifier, ViewKeyring,
+    Beat, CarryEvent, CountedBatch, Counting, Digest, PayerHeader, PayerSigner, Room, SealError,
+    Signature, SignedBatch, Term, Timestamp, ValidatorId, Verifier, ViewKeyring,
 };
 
 use crate::calls::{Action, Answer, CallId, Question};
@@ -20,8 +20,8 @@ use crate::rules::{
     Predecessors, Reach, Reader, Retention, RunningTime, Size, Stated, Writer, is_blank,
 };
 
-/// About what a folder takes for a key beside its batch.
-const KEY_BYTES: u64 = 100;
+/// The most that a folder takes for a key beside its batch.
+pub const KEY_BYTES: u64 = 100;
 
 /// What a copy is started with.
 #[derive(Clone)]
@@ -106,7 +106,11 @@ pub struct Payer {
     running: RunningTime,
     /// The running time at which it last learned of keys, or else started.
     keys_at: Duration,
-    /// Its wall clock, as of the last output.
+    /// Its wall clock, as it was last told.
+    wall: Timestamp,
+    /// Whether it has taken or cancelled a key since then.
+    has_taken: bool,
+    /// The time that it signs, which is that unless carriers have found it ahead.
     clock: Timestamp,
     /// Whether there has been input since it last did all that was due.
     has_news: bool,
@@ -156,6 +160,8 @@ impl Payer {
             now,
             running: RunningTime::new(running_time),
             keys_at: running_time,
+            wall: Timestamp::NONE,
+            has_taken: false,
             clock: Timestamp::NONE,
             has_news: true,
             has_heard: false,
@@ -182,7 +188,11 @@ impl Payer {
         absent_at: Digest,
     ) -> Admission {
         self.handle_timeout(now);
-        self.writer.take(now, request, absent_at)
+        let admission = self.writer.take(now, request, absent_at);
+        if matches!(admission, Admission::New(_)) {
+            self.note_intake();
+        }
+        admission
     }
 
     /// Puts a cancellation in the place of the payment that is pending under `key`, if one is (rule
@@ -192,7 +202,14 @@ impl Payer {
         self.handle_timeout(now);
         if let Some(number) = self.pending().number_of(key) {
             self.writer.cancel(number);
+            self.note_intake();
         }
+    }
+
+    /// The next output brings a later reading of the clock, but the key may be stored before that.
+    fn note_intake(&mut self) {
+        self.has_taken = true;
+        self.writer.note_intake(self.wall);
     }
 
     /// Tells it whether its oldest keys hold on to much that later ones have left behind. It then
@@ -224,6 +241,18 @@ impl Payer {
     pub fn handle_beat(&mut self, now: Duration, beat: Beat) {
         self.handle_timeout(now);
         self.reader.horizon.note_beat(beat);
+    }
+
+    /// Tells it the time of any proven block, which can show that its clock is not ahead after all.
+    pub fn handle_time(&mut self, now: Duration, time: Timestamp) {
+        self.handle_timeout(now);
+        self.carriers.clock_reports.note_proven(self.wall, time);
+    }
+
+    /// Tells it that a new `key` has been refused because it [yields](Role::Yielding).
+    pub fn handle_refusal(&mut self, now: Duration, key: KeyHash) {
+        self.handle_timeout(now);
+        self.back_off.on_refusal(now, key);
     }
 
     /// Tells it how far the import of its outbox has come.
@@ -309,8 +338,7 @@ impl Payer {
     pub fn handle_event(&mut self, now: Duration, call: CallId, event: CarryEvent) {
         self.handle_timeout(now);
         self.has_heard = true;
-        if let Some(validator) =
-            self.carriers.hear(now, self.clock, &mut self.network, call, &event)
+        if let Some(validator) = self.carriers.hear(now, &mut self.network, call, &event)
             && let CarryEvent::Ordered(_, proof) = event
             && self.reader.prove(self.writer.tip(), *proof, None)
         {
@@ -339,7 +367,7 @@ impl Payer {
             self.reader.prove(self.writer.tip(), page.newest, None);
             if self.reader.newest() != newest.as_ref() {
                 self.questions.suggest(validator);
-                if self.room == 0 {
+                if !self.has_room() {
                     self.reader.drop_former_newest();
                 }
             }
@@ -359,6 +387,7 @@ impl Payer {
     /// Tells it the wall clock. From then on its running time keeps to that too, and so it must be
     /// told about once a second.
     pub fn handle_wall_clock(&mut self, clock: Timestamp) {
+        self.wall = clock;
         self.running.note_wall_clock(clock);
     }
 
@@ -375,10 +404,14 @@ impl Payer {
 
     /// The next thing to do. All that is to be stored comes before the actions that depend on it.
     ///
-    /// `clock` is the wall clock, which is only signed into batches (rule T1). Nothing ages by it.
+    /// `clock` is the wall clock, which only dates batches (rule T1). Nothing ages by it.
     pub fn poll_output(&mut self, clock: Timestamp) -> Option<Output> {
         if std::mem::take(&mut self.has_news) {
-            self.clock = clock;
+            if std::mem::take(&mut self.has_taken) || self.pending().taken_by().known().is_none() {
+                self.writer.note_intake(clock);
+            }
+            self.wall = clock;
+            self.clock = self.writer.time_to_sign(clock, self.clock_lead().unwrap_or_default());
             self.read();
             self.wake_resting();
             self.end_waste();
@@ -448,9 +481,22 @@ impl Payer {
         self.running.get()
     }
 
-    /// Whether it takes no key until it is [told](Self::handle_beat) of later beats.
+    /// Whether it takes no key until it is told of later [beats](Self::handle_beat) or
+    /// [times](Self::handle_time).
     pub fn awaits_beats(&self) -> bool {
-        self.reader.horizon.awaits_beats(self.running_time())
+        self.reader.horizon.awaits_beats(self.running_time()) || self.clock_lead().is_some()
+    }
+
+    /// The room that its folder must have for the keys of the next batch, if that is another copy's.
+    pub fn wanted_room(&self) -> u64 {
+        let follows = |it: &&CountedBatch| self.tip().is_some_and(|tip| it.before == tip.hash);
+        let next = self.reader.oldest().filter(follows).filter(|it| !self.writer.has_signed(it));
+        // A thief can sign any count, and no key takes under 16 bytes of a batch.
+        next.map_or(0, |it| KEY_BYTES * u64::from(it.header.count.min(it.header.length / 16)))
+    }
+
+    fn has_room(&self) -> bool {
+        self.room > self.wanted_room()
     }
 
     /// For how much longer its history is too short, if it waits for that to pass because the whole
@@ -462,11 +508,11 @@ impl Payer {
             .filter(|_| self.reach().is_cramped)
     }
 
-    /// By how much its wall clock is ahead, if f + 1 carriers have dropped an unanswered batch for
+    /// By how much its wall clock is ahead, if f + 1 carriers have dropped a batch for
     /// that, or all that it may use (rule T1).
     pub fn clock_lead(&self) -> Option<Duration> {
         let carriers = (self.reader.cluster.thresholds().f + 1).min(self.network.len());
-        self.carriers.clock_lead(carriers)
+        self.carriers.clock_reports.lead(self.now, self.wall, carriers)
     }
 
     /// For how much longer it can call no key new or unknown, since it lacks keys from before the chain.
@@ -578,7 +624,7 @@ impl Payer {
             self.to_store.push_back(Output::Begin(tip));
         }
         while let Some(tip) = self.writer.tip()
-            && let takes_keys = self.room > 0
+            && let takes_keys = self.has_room()
             && self.lacks_view_key_to_read().is_none()
             && let Some(proven) = self.reader.next(tip, takes_keys, |it| self.writer.has_signed(it))
         {
@@ -591,7 +637,8 @@ impl Payer {
                 self.resigning.on_checked(self.now);
             }
             self.reader.horizon.extend(self.running_time(), link.age);
-            self.carriers.forget_clock_reports();
+            let time = link.proof.block.time().unwrap_or(Timestamp::NONE);
+            self.carriers.clock_reports.note_proven(self.wall, time);
             let bytes = u64::from(header.length) + KEY_BYTES * u64::from(header.count);
             self.room = self.room.saturating_sub(bytes);
             if header.length > 0 {
@@ -603,9 +650,11 @@ impl Payer {
             } else {
                 if had_written {
                     let random = self.network.random(self.now);
-                    self.back_off.on_lost(self.now, self.carriers.quickest_save(), random);
+                    let (save, is_uploading) =
+                        (self.carriers.quickest_save(), self.carriers.is_uploading(self.now));
+                    self.back_off.on_lost(self.now, save, is_uploading, random);
                 }
-                self.back_off.on_others_batch(self.now, !link.keys.is_empty());
+                self.back_off.on_others_batch(self.now, &link.keys, !self.pending().is_empty());
             }
             self.to_store.push_back(Output::Link(Box::new(link)));
         }
@@ -631,7 +680,7 @@ impl Payer {
         if self.carriers.awaits_proofs_until() > Some(self.now) {
             wanted.clear();
         }
-        wanted.retain(|it| self.room > 0 || !matches!(it, Question::Batch(_)));
+        wanted.retain(|it| self.has_room() || !matches!(it, Question::Batch(_)));
         wanted.extend(self.trial());
         self.questions.advance(self.now, &mut self.network, &wanted);
     }
@@ -757,7 +806,9 @@ impl Payer {
         if !has_read || self.writer.takeover().is_some() {
             return false;
         }
-        let has_keys = !self.pending().is_empty() && self.can_pay();
+        // Until its carriers' clocks reach the time that it must sign, a term would be of no use.
+        let is_early = self.clock_lead().is_some_and(|it| self.clock > self.wall.minus(it));
+        let has_keys = !self.pending().is_empty() && self.can_pay() && !is_early;
         if self.writer.is_writer() {
             let is_overdue =
                 |(first, deadline)| self.pending().overdue_until(first, self.now, deadline) > first;
@@ -793,7 +844,7 @@ impl Payer {
 
     fn poll(&mut self) {
         // The proof of its own takeover can come first, and nothing is read before the survey has ended.
-        if self.reader.is_idle() || self.room == 0 || !self.has_surveyed {
+        if self.reader.is_idle() || !self.has_room() || !self.has_surveyed {
             let query = self.reader.poll(self.tip());
             // No carrier has news of a blank batch, and a standby may take over while a device hangs.
             let only_waits = self.writer.blank().is_some() && self.carriers.in_use() == 0;

@@ -568,9 +568,9 @@ pub fn with_remedy(error: Error) -> anyhow::Error {
         Error::Unavailable { ref reason, .. } if reason.contains(UNTRUSTED) => {
             "the port's certificate must name its host, be no authority's, and be trusted by --ca"
         }
-        Error::Timeout { trouble: None, .. } => &format!(
-            "make sure that enough validators run, and on a thin link give `submit` a longer --timeout; {STALE_FILE_ADVICE}"
-        ),
+        Error::Timeout { trouble: None, .. } => {
+            &format!("make sure that enough validators run; {STALE_FILE_ADVICE}")
+        }
         Error::Unavailable { .. } | Error::Timeout { .. } | Error::LostProof(_) => &format!(
             "make sure that enough validators run; `tidelog dev` starts a local cluster; {STALE_FILE_ADVICE}"
         ),

@@ -1,7 +1,7 @@
 //! Following one signer's attestations beside a read, so that a page finds them here and needs no round trip (rule U5).
 //!
 //! Each request is for a bounded number of blocks and is read to its end, so it never fills its connection. The
-//! next one is sent once the read has used up most of them.
+//! next one is sent once the read has used up most of them. Reads [share](crate::feeds) those requests.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::Error;
 use crate::error::Lie;
+use crate::feeds::Sent;
 use crate::members::numbered;
 use crate::validators::Validators;
 
@@ -122,7 +123,7 @@ impl Subscription {
         loop {
             let has_room = |it: &Received| it.ahead(self.rank) <= blocks / 4;
             drop(self.received.subscribe().wait_for(has_room).await);
-            let Err(error) = self.request(blocks).await else {
+            let Err(error) = self.receive(blocks).await else {
                 (blocks, pause) = (MOST_BLOCKS.min(2 * blocks), FIRST_PAUSE);
                 continue;
             };
@@ -136,47 +137,74 @@ impl Subscription {
         }
     }
 
-    async fn request(&self, mut blocks: usize) -> Result<(), Error> {
+    /// Takes the attestations of so many more `blocks`.
+    async fn receive(&self, mut blocks: usize) -> Result<(), Error> {
         let mut reach = {
             let received = self.received.borrow();
-            received.signers[self.rank]
-                .kept
-                .back()
-                .map_or(received.floor, |it| it.end.max(received.floor))
+            received.floor.max(received.signers[self.rank].reach())
         };
-        let (from, limit, signer) = (reach.0, blocks as u64, numbered(self.signer));
-        let request =
-            ReadRequest { from, limit, follow: true, attestations: true, ..ReadRequest::default() };
-        let failed = |status| Error::from_status(signer, &status);
-        let mut stub =
-            self.validators.open(self.signer).0.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
-        let (mut pages, mut is_first) =
-            (stub.read(request).await.map_err(failed)?.into_inner(), true);
-        while let Some(page) = pages.message().await.map_err(failed)? {
-            if page.epoch != self.epoch {
-                // The answer to the next request says so too, and a later epoch is then followed.
-                return Err(Error::OtherEpoch {
-                    validator: signer,
-                    named: page.epoch,
-                    known: self.epoch,
-                });
-            }
-            let sent = page.attestations.into_iter().map(Attestation::try_from);
-            let sent =
-                sent.collect::<Result<Vec<_>, _>>().map_err(|it| Lie::from(it).by(signer))?;
-            let ends = [reach].into_iter().chain(sent.iter().map(|it| it.end));
-            let fewest = usize::from(!std::mem::take(&mut is_first));
-            if !(fewest..=blocks).contains(&sent.len())
-                || !ends.is_sorted_by(|one, next| one < next)
-            {
-                return Err(Lie::Gap.by(signer));
-            }
-            (blocks, reach) = (blocks - sent.len(), sent.last().map_or(reach, |it| it.end));
-            self.received.send_modify(|Received { floor, signers, .. }| {
-                signers[self.rank].kept.extend(sent.into_iter().filter(|it| it.end > *floor));
-                signers[self.rank].failure = None;
+        let signer = (self.epoch, self.signer);
+        let join = |from, blocks| {
+            let start = |sent| request(self.validators.clone(), signer, from, blocks, sent);
+            self.validators.feeds.join(signer, from, start)
+        };
+        let mut feed = join(reach, blocks);
+        loop {
+            let mut sent = feed.sent.clone();
+            let (news, has_begun, end) = {
+                let Sent { has_begun, attestations, end } = &*sent.borrow_and_update();
+                let news = &attestations[attestations.partition_point(|it| it.end <= reach)..];
+                (news[..news.len().min(blocks)].to_vec(), *has_begun, end.clone())
+            };
+            (blocks, reach) = (blocks - news.len(), news.last().map_or(reach, |it| it.end));
+            let has_news = !news.is_empty();
+            self.received.send_if_modified(|Received { floor, signers, .. }| {
+                signers[self.rank].kept.extend(news.into_iter().filter(|it| it.end > *floor));
+                signers[self.rank].failure.take_if(|_| has_begun).is_some() || has_news
             });
+            let has_ended = end.transpose()?.is_some();
+            if blocks == 0 {
+                return Ok(());
+            } else if has_news || has_ended {
+                feed = join(reach, blocks);
+            } else {
+                sent.changed().await.map_err(|_| Error::Stopped)?;
+            }
         }
-        if blocks == 0 { Ok(()) } else { Err(Error::unavailable(signer, "it ended the stream")) }
     }
+}
+
+/// Asks `signer` for the attestations of so many `blocks` that end after `reach`, and adds them to `sent`.
+async fn request(
+    validators: Validators,
+    (epoch, signer): (u64, NodeId),
+    mut reach: Slot,
+    mut blocks: usize,
+    sent: watch::Sender<Sent>,
+) -> Result<(), Error> {
+    let mut stub = validators.open(signer).0.max_decoding_message_size(MAX_SMALL_RESPONSE_BYTES);
+    let (from, limit, signer) = (reach.0, blocks as u64, numbered(signer));
+    let request =
+        ReadRequest { from, limit, follow: true, attestations: true, ..ReadRequest::default() };
+    let failed = |status| Error::from_status(signer, &status);
+    let mut pages = stub.read(request).await.map_err(failed)?.into_inner();
+    while let Some(page) = pages.message().await.map_err(failed)? {
+        if page.epoch != epoch {
+            // The answer to the next request says so too, and a later epoch is then followed.
+            return Err(Error::OtherEpoch { validator: signer, named: page.epoch, known: epoch });
+        }
+        let news = page.attestations.into_iter().map(Attestation::try_from);
+        let news = news.collect::<Result<Vec<_>, _>>().map_err(|it| Lie::from(it).by(signer))?;
+        let ends = [reach].into_iter().chain(news.iter().map(|it| it.end));
+        let fewest = usize::from(sent.borrow().has_begun);
+        if !(fewest..=blocks).contains(&news.len()) || !ends.is_sorted_by(|one, next| one < next) {
+            return Err(Lie::Gap.by(signer));
+        }
+        (blocks, reach) = (blocks - news.len(), news.last().map_or(reach, |it| it.end));
+        sent.send_modify(|it| {
+            it.has_begun = true;
+            it.attestations.extend(news);
+        });
+    }
+    if blocks == 0 { Ok(()) } else { Err(Error::unavailable(signer, "it ended the stream")) }
 }

@@ -12,7 +12,7 @@ use tidelog_core::{
     Addresses, ApprovedCharter, Cluster, Committee, NodeId, Operator, Position, Receipt, Signers,
     Slot, Timestamp, ValidatorId, Verifier,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::chains::Chains;
 use crate::confirmation::Confirmed;
@@ -181,7 +181,7 @@ impl Client {
         StatementWriter::start(self.validators.clone(), topic, period).await
     }
 
-    /// Submits one plain transaction, and waits until it is saved.
+    /// Submits one plain transaction, and waits until it is saved. The timeout does not run while its upload is moving.
     pub async fn submit(&self, transaction: Bytes) -> Result<Saved, Error> {
         let (mut sender, mut saves) = self.pipeline();
         match sender.send(vec![transaction]).await {
@@ -189,11 +189,13 @@ impl Client {
             Ok(_) | Err(Error::Stopped) => {}
             Err(error) => return Err(error),
         }
-        let after = self.validators.options.timeout;
-        match timeout(after, saves.next()).await {
-            Ok(saved) => saved.unwrap_or(Err(Error::Stopped)),
-            Err(_) => Err(Error::Timeout { after, trouble: saves.trouble().map(Box::new) }),
+        let (after, began) = (self.validators.options.timeout, Instant::now());
+        while let Some(left) = after.checked_sub(saves.stalled_for(began.elapsed())) {
+            if let Ok(saved) = timeout(left, saves.next()).await {
+                return saved.unwrap_or(Err(Error::Stopped));
+            }
         }
+        Err(Error::Timeout { after, trouble: saves.trouble().map(Box::new) })
     }
 
     /// Starts a stream of submissions. What goes into the [`Sender`] is retried until it comes out

@@ -6,11 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::FutureExt;
 use hyper_util::rt::TokioIo;
 use tidelog_api::MAX_RESPONSE_BYTES;
 use tidelog_api::tidelog_client::TidelogClient;
 use tidelog_core::{NodeId, ValidatorId, read_credential, read_text};
-use tokio::time::timeout;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::rustls::pki_types::ServerName;
 use tokio_util::either::Either;
 use tokio_util::io::{InspectReader, InspectWriter};
@@ -24,13 +26,18 @@ use crate::Error;
 use crate::congestion::with_bbr;
 use crate::dialer::Dialer;
 use crate::key_proof::MemberKeys;
+use crate::liveness::{Activity, PING_EVERY, Pulse, Watched};
 use crate::meter::{Arrived, Metered, Observer};
-use crate::tls::{Handshake, Identity, OwnTls, Tls, Trust, server_name};
+use crate::tls::{Handshake, Identity, OwnTls, Socket, Tls, Trust, server_name};
 
-const PING_EVERY: Duration = Duration::from_secs(5);
-/// Long, because a ping queues behind receipts on a link that may have just collapsed. A TLS
-/// handshake gets as long.
-const PING_TIMEOUT: Duration = Duration::from_secs(20);
+/// Long, because the link may have just collapsed.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A ping can wait behind a long upload, so only [`Watched`] gives a connection up.
+const PING_TIMEOUT: Duration = Duration::from_hours(24);
+/// The most that a ping's answer takes, with TLS. A read of so little is no sign that a call gets on.
+const PONG_BYTES: usize = 46;
+/// What opens a connection of HTTP/2: its preface, and empty settings.
+const GREETING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 /// Enough to fill 100 Mbps across an ocean.
 const WINDOW_BYTES: u32 = 4 << 20;
 
@@ -134,6 +141,9 @@ pub(crate) struct Connection {
     shared: Arc<OnceLock<Channel>>,
     sent_bytes: Arc<AtomicU64>,
     received_bytes: Arc<AtomicU64>,
+    /// The same without the answers to pings.
+    answer_bytes: Arc<AtomicU64>,
+    pulse: Arc<Pulse>,
 }
 
 impl Connection {
@@ -200,7 +210,20 @@ impl Connection {
     pub fn unreachable((node, address): (NodeId, &str), fault: String) -> Self {
         let (dialer, tls, shared, sent_bytes, received_bytes) = Default::default();
         let (address, uri, bearer) = (address.into(), Err(fault), Bearer(None));
-        Self { node, address, uri, dialer, tls, bearer, shared, sent_bytes, received_bytes }
+        let (answer_bytes, pulse) = Default::default();
+        Self {
+            node,
+            address,
+            uri,
+            dialer,
+            tls,
+            bearer,
+            shared,
+            sent_bytes,
+            received_bytes,
+            answer_bytes,
+            pulse,
+        }
     }
 
     /// The node that it leads to, and its address.
@@ -234,7 +257,7 @@ impl Connection {
 
     /// A stub, with the count of what arrives for it.
     pub fn open(&self, observer: Option<Observer>) -> (Stub, Arrived) {
-        let arrived = Arrived::new(self.received_bytes.clone());
+        let arrived = Arrived::new(self.answer_bytes.clone(), self.pulse.clone());
         (self.stub(arrived.clone(), observer), arrived)
     }
 
@@ -247,27 +270,14 @@ impl Connection {
     }
 
     fn channel(&self) -> Channel {
-        let (sent, received) = (self.sent_bytes.clone(), self.received_bytes.clone());
-        let way = (self.dialer.clone(), self.uri.clone(), self.tls.clone(), sent, received);
-        let connector = service_fn(move |_: Uri| {
-            let (dialer, uri, tls, sent, received) = way.clone();
-            async move {
-                let (socket, mut probation) = dialer.connect(uri?).await?;
-                let socket = InspectReader::new(with_bbr(socket), add_lengths_to(received));
-                let socket = InspectWriter::new(socket, add_lengths_to(sent));
-                let socket = match tls {
-                    Some(tls) => {
-                        Either::Left(timeout(PING_TIMEOUT, tls.secure(Box::new(socket))).await??)
-                    }
-                    None => Either::Right(socket),
-                };
-                let socket = InspectReader::new(socket, move |it: &[u8]| probation.on_read(it));
-                Ok::<_, BoxError>(TokioIo::new(socket))
-            }
-        });
+        // The channel must not keep itself alive.
+        let way = self.separate();
+        let connector =
+            service_fn(move |_: Uri| way.clone().connect().map(|it| it.map(TokioIo::new)).boxed());
         // The connector adds TLS. Given an https address, tonic may try to add its own.
         let endpoint = Endpoint::from_static("http://validator")
             .http2_keep_alive_interval(PING_EVERY)
+            .keep_alive_while_idle(true)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES);
@@ -276,6 +286,57 @@ impl Connection {
             .cloned()
             .fold(endpoint, Endpoint::origin)
             .connect_with_connector_lazy(connector)
+    }
+
+    async fn connect(self) -> Result<Watched<impl Socket>, BoxError> {
+        let began = Instant::now();
+        let (socket, mut probation) =
+            self.pulse.dial(self.dialer.connect(self.uri.clone()?)).await?;
+        let (round_trip, activity) = (began.elapsed(), Activity::new(self.pulse.clone()));
+        let (way, reading) = (self.clone(), activity.clone());
+        let socket = InspectReader::new(with_bbr(socket), move |it: &[u8]| {
+            reading.on_read();
+            way.received_bytes.fetch_add(it.len() as u64, Relaxed);
+            if it.len() > PONG_BYTES {
+                way.answer_bytes.fetch_add(it.len() as u64, Relaxed);
+            }
+        });
+        let (sent_bytes, writing) = (self.sent_bytes.clone(), activity.clone());
+        let socket = InspectWriter::new(socket, move |it: &[u8]| {
+            writing.on_written(it.len());
+            sent_bytes.fetch_add(it.len() as u64, Relaxed);
+        });
+        let socket = match &self.tls {
+            Some(tls) => {
+                Either::Left(timeout(HANDSHAKE_TIMEOUT, tls.secure(Box::new(socket))).await??)
+            }
+            None => Either::Right(socket),
+        };
+        let socket = InspectReader::new(socket, move |it: &[u8]| probation.on_read(it));
+        let probe = move || self.clone().probe().map(|it| it.is_ok()).boxed();
+        Ok(Watched::new(socket, activity, round_trip, Arc::new(probe)))
+    }
+
+    /// Succeeds once the node sends anything on a new connection. TLS is never shown that answer, so
+    /// no device is asked to sign.
+    async fn probe(self) -> Result<(), BoxError> {
+        let (socket, mut probation) = self.dialer.connect(self.uri?).await?;
+        let ((mut reader, mut writer), (mut near, mut far)) =
+            (socket.into_split(), tokio::io::duplex(1 << 14));
+        let greet = async {
+            match self.tls {
+                Some(tls) => drop(tls.secure(Box::new(near)).await?),
+                None => near.write_all(GREETING).await?,
+            }
+            std::future::pending::<Result<u8, BoxError>>().await
+        };
+        let answer = tokio::select! {
+            answer = reader.read_u8() => answer?,
+            failure = greet => failure?,
+            _ = tokio::io::copy(&mut far, &mut writer) => return Err("it has hung up".into()),
+        };
+        probation.on_read(&[answer]);
+        Ok(())
     }
 }
 
@@ -304,10 +365,6 @@ fn dialable(url: &str) -> Result<Uri, &'static str> {
         return Err("no certificate can name this host");
     }
     Ok(uri)
-}
-
-fn add_lengths_to(total: Arc<AtomicU64>) -> impl FnMut(&[u8]) {
-    move |bytes| _ = total.fetch_add(bytes.len() as u64, Relaxed)
 }
 
 fn is_loopback(host: &str) -> bool {

@@ -29,6 +29,8 @@ use crate::{Error, Receipts, Saved};
 
 /// Answers that may wait for the driver, over all streams. Beyond that, streams are not read.
 const ANSWERS: usize = 16;
+/// A liar can say for ever that an upload is arriving, so it is believed for as long as that would take at this rate.
+const SLOWEST_BYTES_PER_S: usize = 1000;
 
 enum News {
     Opened,
@@ -64,6 +66,8 @@ pub struct Driver {
     hopeful: BTreeSet<ValidatorId>,
     /// See [`Saves::dead_end`](crate::Saves::dead_end).
     pub dead_end: Arc<OnceLock<Error>>,
+    /// When an upload was last said to be arriving.
+    pub uploaded_at: Arc<Mutex<Option<Instant>>>,
     /// The unsaved transactions that some validator was sent and has not refused.
     sent: RangeSet<u64>,
     /// Those that were sent again after that.
@@ -92,6 +96,7 @@ impl Driver {
             members,
             hopeful: BTreeSet::from_iter(candidates.clone()),
             dead_end: Arc::default(),
+            uploaded_at: Arc::default(),
             router: Router::new(now, candidates, validators.options.retry_bytes),
             validators,
             streams: BTreeMap::new(),
@@ -302,6 +307,12 @@ impl Driver {
                 if window.bytes == 0 {
                     let why = "it is starting, recovering or halted";
                     *self.trouble.lock() = Some(Error::unavailable(validator, why));
+                }
+            }
+            Outcome::Received(_) => {
+                let longest = self.router.unaccepted(validator) / SLOWEST_BYTES_PER_S;
+                if (now - self.waiting_since).as_secs() < longest as u64 {
+                    *self.uploaded_at.lock() = Some(now);
                 }
             }
             Outcome::Accepted(numbers) => self.router.accepted(now, validator, numbers.range()),

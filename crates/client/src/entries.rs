@@ -9,7 +9,8 @@
 //! A reader that is resumed again and again polls the log. A source that is cut off, or lies, could tell it for
 //! ever that there is little or nothing new. So a read goes on at a second source when the first has ended it: if
 //! the log was already proven to be longer, and in any case once in [`ATTEMPT_TIMEOUT`]. A new reader that finds
-//! nothing does so at once, since it may stand in for one that has waited long.
+//! nothing does so at once, since it may stand in for one that has waited long. Otherwise a routine check
+//! holds up no answer for long. It ends in the background, and the next read goes on at its source if that has more.
 
 use std::collections::HashMap;
 use std::future::pending;
@@ -22,7 +23,7 @@ use futures::FutureExt;
 use tidelog_core::{
     Account, Effect, Meaning, NodeId, Opened, Payment, Slot, Timestamp, ValidatorId,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::counting::Counter;
 use crate::members::numbered;
@@ -39,6 +40,8 @@ pub const CROWDED_ENTRIES: usize = 50_000;
 /// A follower outlasts a file of view keys that is half written, for about ten seconds.
 const KEY_FILE_TRIES: u32 = 20;
 const KEY_FILE_PAUSE: Duration = Duration::from_millis(500);
+/// How long a read waits for a second source that it asks only as a routine.
+const ROUTINE_CHECK: Duration = Duration::from_secs(1);
 
 /// Which entries to read.
 #[derive(Clone, Debug)]
@@ -206,6 +209,8 @@ pub struct EntryReader {
     /// The longest log that was proven to this client when the read began, and by whom.
     longest: Option<(Slot, NodeId)>,
     is_at_second_source: bool,
+    /// Until when it waits for that one's first new slot, if it asks only as a routine.
+    checks_until: Option<Instant>,
     /// The first source of this read, if it has had no new slot. It loses its rank if the second has one.
     without_news: Option<NodeId>,
 }
@@ -248,6 +253,7 @@ impl EntryReader {
             checked_at: None,
             longest: source.validators.ranking.longest(),
             is_at_second_source: false,
+            checks_until: None,
             without_news: None,
             current,
             source,
@@ -393,7 +399,7 @@ impl EntryReader {
         self.reader =
             self.source.open(self.from, None, Read { follow, current, ..Read::default() });
         self.counter.interrupt();
-        self.has_given_page = false;
+        (self.has_given_page, self.checks_until) = (false, None);
         self.longest = self.source.validators.ranking.longest();
         (self.unjudged, self.is_at_second_source, self.failed) = (None, false, false);
     }
@@ -577,9 +583,17 @@ impl EntryReader {
 
     async fn next_page(&mut self) -> Result<Option<Page>, Error> {
         loop {
-            match self.reader.next().await {
+            let page = match self.checks_until {
+                Some(at) => timeout_at(at, self.reader.next()).await.unwrap_or_else(|_| {
+                    self.reader.finish_in_background();
+                    None
+                }),
+                None => self.reader.next().await,
+            };
+            match page {
                 Some(Ok(page)) => {
                     if page.next > self.from {
+                        self.checks_until = None;
                         self.checked_at.get_or_insert_with(Instant::now);
                         if let Some(first) =
                             self.without_news.take().filter(|_| self.is_at_second_source)
@@ -612,7 +626,7 @@ impl EntryReader {
     }
 
     /// Whom to ask whether the log really ends here, if that is in doubt.
-    fn second_source(&self) -> Option<NodeId> {
+    fn second_source(&mut self) -> Option<NodeId> {
         if self.current {
             return None;
         }
@@ -623,7 +637,12 @@ impl EntryReader {
             return Some(ahead);
         }
         let is_due = self.checked_at.is_none_or(|at| at.elapsed() >= ATTEMPT_TIMEOUT);
-        (is_due || validators.ranking.take_end_check()).then(|| validators.other_reader(first))?
+        let second = (is_due || validators.ranking.take_end_check())
+            .then(|| validators.other_reader(first))??;
+        // Only a verified read tells the client how long the log is.
+        let is_routine = self.checked_at.is_some() && self.source.verify;
+        self.checks_until = is_routine.then(|| Instant::now() + ROUTINE_CHECK);
+        Some(second)
     }
 }
 

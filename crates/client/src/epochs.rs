@@ -7,9 +7,13 @@
 //! - A source cannot be reached, and so may have left. Another is then asked, at most once in [`SEARCH_EVERY`]. That is
 //!   also so for a client that keeps to one node, since a leaver that is switched off cannot tell it.
 //!
+//! A source that has named no epoch is first asked for that alone. The proofs of several epochs are large, so
+//! sources [take turns](crate::downloads) to send those.
+//!
 //! A client with a store takes answers only in an epoch that its next start would know of.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -23,14 +27,15 @@ use tokio::sync::{Mutex as Turn, watch};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connection::{Connection, answered};
+use crate::connection::{Connection, Stub, answered};
+use crate::downloads::Downloads;
 use crate::error::Lie;
 use crate::members::{Members, numbered};
 use crate::{Error, Options};
 
 /// How long a source gets for one page of proofs. That has about 1 MiB, and the link may be thin.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(300);
-/// How long a caller waits for one source's word that there is nothing new.
+/// How long a caller waits for one source, while no proofs are arriving or being verified.
 const ASK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A disk that hangs keeps the client in the old epoch no longer than this.
 const STORE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -59,6 +64,7 @@ pub(crate) struct Epochs {
     entering: Turn<()>,
     /// Held while the node with that id is asked.
     fetching: Mutex<BTreeMap<NodeId, Arc<Turn<()>>>>,
+    downloads: Downloads,
     /// Held during a search. It has the epoch in which the last one ended, and when.
     searching: Arc<Turn<Option<(u64, Instant)>>>,
 }
@@ -85,6 +91,7 @@ impl Epochs {
             is_unstored,
             entering,
             fetching,
+            downloads: Downloads::default(),
             searching,
         }))
     }
@@ -103,6 +110,7 @@ impl Epochs {
             is_unstored: self.is_unstored.clone(),
             entering,
             fetching,
+            downloads: Downloads::default(),
             searching,
         })
     }
@@ -151,37 +159,45 @@ impl Epochs {
     pub async fn hear(self: &Arc<Self>, source: NodeId, connection: &Connection, claimed: u64) {
         if claimed > self.newest()
             && let Err(error) =
-                Box::pin(self.fetch_in_turn(source, connection.clone(), claimed)).await
+                Box::pin(self.fetch_in_turn(source, connection.clone(), Some(claimed))).await
         {
             tracing::debug!(%error, claimed, "a later epoch is claimed, and not proven");
             self.start_search();
         }
     }
 
-    /// Asks `source` for its proofs. Those that are still arriving when this gives up are followed all the same.
+    /// Asks `source` for its proofs. Those that come after this has given up are followed all the same.
     pub async fn ask(
         self: &Arc<Self>,
         source: NodeId,
         connection: Connection,
     ) -> Result<(), Error> {
-        let fetch = async { Ok(self.fetch_in_turn(source, connection, u64::MAX).await) };
-        answered(numbered(source), ASK_TIMEOUT, fetch).await?
+        let mut fetch = pin!(async { Ok(self.fetch_in_turn(source, connection, None).await) });
+        let progress = || (self.downloads.moves(), self.newest());
+        loop {
+            let before = progress();
+            match answered(numbered(source), ASK_TIMEOUT, &mut fetch).await {
+                Err(_) if progress() != before || self.entering.try_lock().is_err() => {}
+                outcome => return outcome?,
+            }
+        }
     }
 
-    /// Waits until `source` is not being asked, and then asks it unless the `wanted` epoch is known. That goes on
+    /// Waits until `source` is not being asked, and then asks it unless the `claimed` epoch is known. That goes on
     /// if this is cancelled, since on a thin link the proofs may take longer than any one caller waits.
     async fn fetch_in_turn(
         self: &Arc<Self>,
         source: NodeId,
         connection: Connection,
-        wanted: u64,
+        claimed: Option<u64>,
     ) -> Result<(), Error> {
         let turn = self.fetching.lock().entry(connection.way().0).or_default().clone();
         let (turn, epochs) = (turn.lock_owned().await, self.clone());
-        if wanted <= self.newest() {
+        if claimed.is_some_and(|it| it <= self.newest()) {
             return Ok(());
         }
-        let fetch = tokio::spawn(async move { (epochs.fetch(source, &connection).await, turn).0 });
+        let fetch =
+            tokio::spawn(async move { (epochs.fetch(source, &connection, claimed).await, turn).0 });
         fetch.await.unwrap_or(Err(Error::Stopped))
     }
 
@@ -277,27 +293,56 @@ impl Epochs {
         sources.into_iter().map(question).collect()
     }
 
-    /// Follows all the proofs that `source` has.
-    async fn fetch(&self, source: NodeId, connection: &Connection) -> Result<(), Error> {
+    /// Follows all the proofs that `source` has. It may have `claimed` an epoch already.
+    async fn fetch(
+        &self,
+        source: NodeId,
+        connection: &Connection,
+        claimed: Option<u64>,
+    ) -> Result<(), Error> {
         if self.is_unstored.swap(false, Relaxed) {
             drop(self.store(self.members().cluster.clone()).await);
         }
         let source = numbered(source);
-        let mut stub = connection.open(None).0.max_decoding_message_size(Handovers::MAX_BYTES);
-        loop {
-            let from_epoch = self.newest();
-            let call = stub.get_handovers(HandoversRequest { from_epoch });
-            let Handovers { handovers, epoch, .. } =
-                answered(source, FETCH_TIMEOUT, call).await?.into_inner();
-            if !handovers.is_empty() {
-                self.follow(source, from_epoch, handovers).await?;
-            } else if epoch > from_epoch {
-                return Err(Lie::UnprovenEpoch(epoch).by(source));
-            }
-            if epoch <= self.newest() {
-                return Ok(());
-            }
+        let mut claimed = match claimed {
+            Some(epoch) => epoch,
+            None => page(source, connection.open(None).0, u64::MAX).await?.epoch,
+        };
+        while claimed > self.newest() {
+            let is_far = claimed > self.newest() + 1;
+            // Only closing its connection stops the rest of a page that has lost its turn.
+            let (stub, arrived) =
+                if is_far { connection.separate().open(None) } else { connection.open(None) };
+            let download = self.fetch_page(source, stub, claimed);
+            claimed = match is_far {
+                true => self.downloads.run_in_turn(&arrived, download).await.unwrap_or(Ok(claimed)),
+                false => self.downloads.run(&arrived, download).await,
+            }?;
         }
+        Ok(())
+    }
+
+    /// Follows one page of the proofs that lead to the `claimed` epoch, unless another source's come
+    /// first. Returns the epoch that `source` claims now.
+    async fn fetch_page(
+        &self,
+        source: ValidatorId,
+        stub: Stub,
+        claimed: u64,
+    ) -> Result<u64, Error> {
+        drop(self.entering.lock().await);
+        let from = self.newest();
+        if claimed <= from {
+            return Ok(claimed);
+        }
+        let Handovers { handovers, epoch, .. } = tokio::select! {
+            page = page(source, stub, from) => page?,
+            () = self.wait_for(|it| it.epoch() > from) => return Ok(claimed),
+        };
+        if handovers.is_empty() && epoch > from {
+            return Err(Lie::UnprovenEpoch(epoch).by(source));
+        }
+        self.follow(source, from, handovers).await.map(|()| epoch)
     }
 
     /// Enters the last epoch of `handovers`, of which the first ends the epoch `from`.
@@ -344,4 +389,11 @@ impl Epochs {
         };
         timeout(STORE_TIMEOUT, spawn_blocking(save)).await??
     }
+}
+
+/// The proofs that `source` has from the one that ends this epoch on, or the first of them.
+async fn page(source: ValidatorId, stub: Stub, from_epoch: u64) -> Result<Handovers, Error> {
+    let mut stub = stub.max_decoding_message_size(Handovers::MAX_BYTES);
+    let call = stub.get_handovers(HandoversRequest { from_epoch });
+    Ok(answered(source, FETCH_TIMEOUT, call).await?.into_inner())
 }

@@ -7,6 +7,9 @@
 //!
 //! Only a proof that leads to its root is taken. So no shard and no other mirror can spoil a page, and
 //! the joined page is verified as if its coordinator had sent all of it.
+//!
+//! A coordinator cannot know how much of its batches the topic fills. So its page is cut into
+//! **pieces** here, by what the topic has lately filled, and each is joined and given out as a page.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::replace;
@@ -39,6 +42,10 @@ const AUDIBLE_BYTES: u64 = 2048;
 const REST: Duration = Duration::from_secs(3);
 /// The most pages that are joined at once, and about how many bytes those may have.
 const WINDOW: (usize, usize) = (16, 4 << 20);
+/// A piece ends with the part that is expected to take it past this size.
+const PIECE_BYTES: f64 = 256_000.0;
+/// The share that the topic is expected to fill falls at most so many times with each piece.
+const SHARE_FALL: f64 = 16.0;
 /// With more runs of late slots than this, one read takes them all with what lies between.
 const MOST_RUNS: usize = 8;
 
@@ -73,6 +80,8 @@ struct Recent {
     round_trip: Duration,
     /// The size of the last page.
     bytes: usize,
+    /// How much of its batches the topic is expected to fill.
+    share: f64,
     /// How many pages to join at once. More than fill the link would only delay the first of them,
     /// and be wasted if the read turns to another source.
     pages: usize,
@@ -93,7 +102,7 @@ impl Joiner {
             topic,
             shards,
             arrived,
-            recent: Mutex::new(Recent { round_trip: LATE, bytes: WINDOW.1, pages: 4 }),
+            recent: Mutex::new(Recent { round_trip: LATE, bytes: WINDOW.1, share: 1.0, pages: 4 }),
         })
     }
 
@@ -105,10 +114,15 @@ impl Joiner {
     ) -> BoxStream<'static, Result<api::Page, Status>> {
         let ((begun, joined), room) = (mpsc::channel(WINDOW.0), Arc::new(Semaphore::new(WINDOW.1)));
         let work_ahead = tokio::spawn(async move {
-            while let Some(mut page) = pages.next().await {
-                let count = page.as_mut().map_or(0, |it| slots(it).count() as u64);
+            let mut rest = None;
+            while let Some(mut page) = match rest.take() {
+                Some(rest) => Some(Ok(rest)),
+                None => pages.next().await,
+            } {
                 let bytes = self.room_for_a_page();
                 let (room, joiner) = (room.clone().acquire_many_owned(bytes).await, self.clone());
+                rest = page.as_mut().ok().and_then(|it| self.cut_after_a_piece(it));
+                let count = page.as_mut().map_or(0, |it| slots(it).count() as u64);
                 let join = tokio::spawn(async move { joiner.join(from, page?).await });
                 _ = begun.send((AbortOnDropHandle::new(join), room)).await;
                 from = from.saturating_add(count);
@@ -201,7 +215,7 @@ impl Joiner {
         for shard in awaited.into_iter().filter(|_| mirrors.is_some()) {
             *self.shards[shard].1.lock() = Instant::now() + REST;
         }
-        let Recent { round_trip, bytes, pages } = &mut *self.recent.lock();
+        let Recent { round_trip, bytes, share, pages } = &mut *self.recent.lock();
         let is_queued = mirrors.is_none() && began.elapsed() > *round_trip + LATE;
         *pages = if is_queued { *pages - 1 } else { *pages + 1 }.clamp(2, WINDOW.0);
         // An answer that has waited in a queue says little of the distance.
@@ -211,7 +225,26 @@ impl Joiner {
             None => *round_trip,
         };
         *bytes = page.encoded_len();
+        let parts = page.attested.iter().flat_map(|it| &it.parts);
+        let batch_bytes = parts.map(|it| it.batch_bytes as f64).sum::<f64>().max(1.0);
+        *share = (*bytes as f64 / batch_bytes).clamp(*share / SHARE_FALL, 1.0);
         Ok(page)
+    }
+
+    /// Leaves one piece in `page`, and returns the rest if there is any.
+    fn cut_after_a_piece(&self, page: &mut api::Page) -> Option<api::Page> {
+        let (share, mut expected) = (self.recent.lock().share, 0.0);
+        let parts = &mut page.attested.as_mut()?.parts;
+        let last = parts.iter().position(|it| {
+            expected += share * it.batch_bytes as f64;
+            expected >= PIECE_BYTES
+        })?;
+        let parts = Some(parts.split_off(last + 1)).filter(|it| !it.is_empty())?;
+        let first = page.attested.take();
+        let attested = Some(api::AttestedPage { parts, ..api::AttestedPage::default() });
+        let rest = api::Page { attested, ..page.clone() };
+        page.attested = first;
+        Some(rest)
     }
 
     /// What the next page takes of the window's bytes.

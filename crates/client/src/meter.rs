@@ -14,14 +14,17 @@ use tonic::codegen::http::{Request, Response};
 use tonic::transport::{Channel, Error};
 use tower::Service;
 
+use crate::liveness::Pulse;
+
 /// The largest frame of HTTP/2 that the client accepts.
 const FRAME_BYTES: u64 = 16 << 10;
 
 /// How much has come for the calls of one stub. Clones share the count, and each response has one as an extension.
 #[derive(Clone)]
 pub(crate) struct Arrived {
-    /// All that was read from the source's sockets.
+    /// All that was read from the source's sockets, but for the answers to pings.
     socket: Arc<AtomicU64>,
+    pub pulse: Arc<Pulse>,
     /// Once an answer has begun: the bytes of whole frames, and what `socket` was after the last of them.
     frames: Arc<Mutex<Option<(u64, u64)>>>,
     /// The `read_bytes_per_s` to which the source says that it holds this client.
@@ -29,8 +32,8 @@ pub(crate) struct Arrived {
 }
 
 impl Arrived {
-    pub fn new(socket: Arc<AtomicU64>) -> Self {
-        Self { socket, frames: Arc::default(), rate: Arc::default() }
+    pub fn new(socket: Arc<AtomicU64>, pulse: Arc<Pulse>) -> Self {
+        Self { socket, pulse, frames: Arc::default(), rate: Arc::default() }
     }
 
     /// On a very thin link one frame takes many seconds. So up to a frame of what the sockets have read since the
@@ -40,7 +43,7 @@ impl Arrived {
         framed + self.socket.load(Relaxed).saturating_sub(then).min(FRAME_BYTES)
     }
 
-    fn add(&self, bytes: usize) {
+    pub fn add(&self, bytes: usize) {
         let mut frames = self.frames.lock();
         let framed = frames.map_or(0, |(framed, _)| framed) + bytes as u64;
         *frames = Some((framed, self.socket.load(Relaxed)));

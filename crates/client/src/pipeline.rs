@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -27,9 +28,12 @@ pub(crate) fn start(mut validators: Validators) -> (Sender, Saves) {
     let room = Arc::new(Semaphore::new(capacity));
     let trouble = Arc::new(Mutex::new(None));
     let driver = Driver::new(validators, report, trouble.clone());
-    let dead_end = driver.dead_end.clone();
+    let (dead_end, uploaded_at) = (driver.dead_end.clone(), driver.uploaded_at.clone());
     tokio::spawn(driver.run(submitted));
-    (Sender { runs, room: room.clone(), next: 0 }, Saves { saved, room, trouble, dead_end })
+    (
+        Sender { runs, room: room.clone(), next: 0 },
+        Saves { saved, room, trouble, dead_end, uploaded_at },
+    )
 }
 
 fn weight(run: &Run) -> usize {
@@ -75,6 +79,7 @@ pub struct Saves {
     room: Arc<Semaphore>,
     trouble: Arc<Mutex<Option<Error>>>,
     dead_end: Arc<OnceLock<Error>>,
+    uploaded_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Saves {
@@ -89,6 +94,12 @@ impl Saves {
             _ => self.room.close(),
         }
         next
+    }
+
+    /// The part of a caller's `wait` that counts towards its timeout: the time since an upload was
+    /// last seen to move, if that is less.
+    pub fn stalled_for(&self, wait: Duration) -> Duration {
+        self.uploaded_at.lock().map_or(wait, |at| wait.min(at.elapsed()))
     }
 
     /// What has gone wrong since anything was last saved, for telling a user why it takes so long.

@@ -96,6 +96,9 @@ impl<'a, T> Race<'a, T> {
             self;
         let (clock, ranking) = (Stopwatch { waited, resumed: Instant::now() }, &validators.ranking);
         loop {
+            for silent in open.iter().filter(|it| it.arrived.pulse.is_silent()) {
+                sources.handle_silence(clock.now(), silent.source);
+            }
             let until = match sources.poll(clock.now()) {
                 Action::Ask(source) => {
                     tracing::trace!(%source, "a read asks a source");

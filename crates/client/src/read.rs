@@ -197,6 +197,17 @@ impl Reader {
         self.epoch = self.validators.epochs.newest();
     }
 
+    /// Ends this read, and lets its requests go on until one has brought a new slot. The client then
+    /// knows who has proven the log to be longer.
+    pub(crate) fn finish_in_background(&mut self) {
+        let fresh = Self::new(self.validators.clone(), self.read, self.scope.clone());
+        let mut rest = std::mem::replace(self, Self { ended: true, ..fresh });
+        tokio::spawn(async move {
+            let from = rest.next;
+            while rest.next().await.is_some_and(|it| it.is_ok_and(|page| page.next <= from)) {}
+        });
+    }
+
     async fn receive_in_any_epoch(&mut self) -> Result<Option<Page>, Error> {
         let validators = self.validators.clone();
         loop {

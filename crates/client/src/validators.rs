@@ -15,6 +15,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::connection::{Connection, Stub};
 use crate::epochs::Epochs;
 use crate::error::Lie;
+use crate::feeds::Feeds;
 use crate::members::{no_validator, numbered};
 use crate::meter::Arrived;
 use crate::past::Past;
@@ -54,6 +55,7 @@ pub(crate) struct Validators {
     /// How many payments the readers remember between them.
     pub remembered: Arc<AtomicUsize>,
     pub ranking: Ranking,
+    pub feeds: Feeds,
     pub reviews: Reviews,
     /// The task that works on those.
     pub late_check: Arc<Mutex<Option<AbortOnDropHandle<()>>>>,
@@ -76,6 +78,7 @@ impl Validators {
             recent,
             remembered,
             ranking,
+            feeds: Feeds::default(),
             reviews: Reviews::default(),
             late_check: Arc::default(),
             leaves_copies,

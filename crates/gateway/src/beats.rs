@@ -1,7 +1,8 @@
 //! Proof of the log's beat for a gateway that waits for keys to expire (rule T6).
 //!
 //! A paying gateway learns the beat from its own order proofs. One that refuses new keys gets none.
-//! A folder from before protocol 5 needs one fresh beat, from which its keys go on ageing.
+//! A folder from before protocol 5 needs one fresh beat, from which its keys go on ageing. One whose
+//! carriers have found its clock ahead needs the log's time, in case it was they who were wrong.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -31,5 +32,5 @@ async fn supply_one(driver: &Handle, client: &Client) -> Result<(), Refusal> {
         tokio::time::sleep(LOOK_EVERY).await;
     }
     let head = client.chains().fetch_order(client.fresh_head().await?).await?;
-    driver.note_beat(head.block.beat()).await
+    driver.note_block(head.block).await
 }

@@ -578,7 +578,9 @@ impl Payments {
         let set = |gauge: &Gauge, value: u64| _ = gauge.set(value.try_into().unwrap_or(i64::MAX));
         set(&gauges.disk_wait_seconds, self.disk.longest_wait().as_secs());
         set(&gauges.halted, condition.is_err().into());
-        set(&gauges.can_pay, self.readiness().is_ok().into());
+        // A gateway that yields is a sound standby, for however long a balancer makes it do so.
+        let yields = |why| why == Refusal::NotReady(Refusal::Yielding.into());
+        set(&gauges.can_pay, self.readiness().err().is_none_or(yields).into());
         let Ok(state) = condition else { return };
         set(&gauges.longest_wait_seconds, state.longest_wait.as_secs());
         set(&gauges.full, state.usage.is_full.into());

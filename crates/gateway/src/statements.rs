@@ -20,6 +20,8 @@ use crate::reads::PAUSE_AFTER;
 /// A statement is sent in parts of at most this size. One that fits in a single part is sent whole
 /// or not at all.
 const PART_BYTES: usize = 1 << 20;
+/// A part also ends after this long, so that an application sees a statement move on a thin link.
+const PART_TIME: Duration = Duration::from_secs(10);
 /// How long a statement waits for the end of its period, and how often it asks meanwhile.
 const PERIOD_WAIT: Duration = Duration::from_secs(10);
 const PERIOD_PAUSE: Duration = Duration::from_millis(250);
@@ -106,11 +108,13 @@ impl Statement {
         wait.await
     }
 
-    /// Whole lines of at least [`PART_BYTES`], or all that are left.
+    /// Whole lines of at least [`PART_BYTES`], or all that come in [`PART_TIME`] or are left.
     async fn next_parts(&mut self, _room: Charge) -> Result<Parts, Refusal> {
         // The writer would keep the page that follows its disclosures, which is charged to nobody.
         let (mut text, mut is_inside_page) = (Vec::new(), false);
-        while text.len() < PART_BYTES || is_inside_page {
+        let end = Instant::now() + PART_TIME;
+        while text.is_empty() || is_inside_page || (text.len() < PART_BYTES && Instant::now() < end)
+        {
             let Some(line) = self.turn.run(false, self.writer.next()).await? else {
                 self.writer.pause();
                 continue;

@@ -36,6 +36,8 @@ pub struct Connection {
     pub spare_bytes: Arc<Budget>,
     pub input: Arc<Input>,
     pub shared_pieces: Arc<Semaphore>,
+    /// Has it closed once its requests are answered.
+    pub retired: Notify,
     activity: Mutex<Activity>,
     closed: Notify,
 }
@@ -78,6 +80,7 @@ impl Connection {
             input: Arc::default(),
             shared_pieces: Arc::new(Semaphore::new(SHARED_PIECES)),
             activity: Mutex::new(activity),
+            retired: Notify::new(),
             closed: Notify::new(),
         })
     }

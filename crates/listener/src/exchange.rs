@@ -26,7 +26,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, Ready, err};
 use hyper::Request;
 use hyper::body::{Body as HttpBody, Frame, Incoming, SizeHint};
-use hyper::header::{CACHE_CONTROL, HeaderValue};
+use hyper::header::{CACHE_CONTROL, CONNECTION, HeaderValue};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::PollSemaphore;
 use tower::ServiceExt;
@@ -96,6 +96,10 @@ fn respond<R: Role>(
     let respond = routes.oneshot(request).map(|Ok(mut response)| {
         // A cache would give out "unknown key", "current" or "ready" after it has stopped being true.
         response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+        // HTTP/2 has no such header, and is told by a frame instead.
+        if response.headers().get(CONNECTION).is_some_and(|it| it == "close") {
+            exchange.request.connection.retired.notify_one();
+        }
         let (rest, own_piece) = (Bytes::new(), PollSemaphore::new(Arc::new(Semaphore::new(1))));
         Ok(response.map(|body| Answer { body, rest, exchange, payer, own_piece, shared_pieces }))
     });

@@ -9,6 +9,7 @@ use crate::input::NEW_REQUESTS;
 use crate::key_proof::{binding, receive_key_proof};
 use axum::Router;
 use futures::FutureExt;
+use futures::future::select;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
@@ -107,7 +108,9 @@ async fn serve_http<R: Role>(
     let stream =
         tokio::io::join(FrameReader::new(reader, connection.input.clone()), FlushFirst(writer));
     let mut serving = pin!(builder.serve_connection(TokioIo::new(stream), service));
-    let mut running_out = pin!(connection.input.running_out().fuse());
+    let (last_bytes, retired) =
+        (pin!(connection.input.running_out()), pin!(connection.retired.notified()));
+    let mut running_out = pin!(select(last_bytes, retired).fuse());
     let ending = poll_fn(|context| {
         connection.input.settle(context);
         let ending = serving.as_mut().poll(context);

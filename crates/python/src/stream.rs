@@ -121,7 +121,7 @@ async fn gather(
     }
 }
 
-/// Gives each [`Run`] in order. Fails once one transaction has been the oldest unsaved one for `limit`.
+/// Gives each [`Run`] in order. Fails once one transaction has been the oldest unsaved one for `limit`, in which no upload has moved.
 async fn deliver(
     mut saves: Saves,
     sent: &AtomicU64,
@@ -148,7 +148,7 @@ async fn deliver(
             outlet.give(Run(saved)).await;
             since = Instant::now();
         }
-        if since.elapsed() > limit {
+        if saves.stalled_for(since.elapsed()) > limit {
             return Err(in_doubt(oldest, limit, saves.trouble()));
         }
     }

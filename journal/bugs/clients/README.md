@@ -37,10 +37,11 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An exporter that was frozen in a `COPY` held up its spare](an-exporter-frozen-in-a-copy.md)
 - [An exporter waited for a right that it never had](exporter-waits-for-a-right-it-never-had.md)
 - [An upgraded exporter called honest rows refuted](export-called-honest-rows-refuted.md)
+- [An old cluster file never caught up on a thin link](an-old-cluster-file-never-caught-up.md)
 - [An upgraded port admitted view keys unasked](a-tokens-entry-admitted-keys.md)
 - [Answers that filled a client's memory](answers-that-filled-the-memory.md)
 - [Building an index ended the exporter](an-index-ends-the-exporter.md)
-- [Clients give up an upload that is still moving (open)](clients-give-up-thin-uploads.md)
+- [Clients gave up an upload that was still moving](clients-give-up-thin-uploads.md)
 - [Clients that ignored their windows held up the others](clients-that-ignore-their-windows.md)
 - [Creating an empty partition stopped the export](an-empty-partition-stopped-the-export.md)
 - [Double-entry books with a deferred check stopped the export](a-deferred-check-stopped-the-export.md)

@@ -30,6 +30,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway did not start after its mirror was removed](gateway-refuses-a-removed-mirror.md)
 - [A gateway left its chain to an idle copy for minutes](gateway-yielded-to-an-idle-copy.md)
 - [A gateway on a backup could pay twice with no alarm](backups-that-raised-no-alarm.md)
+- [A gateway on a thin link never got a long enough turn (partly open)](a-slow-upload-never-got-its-turn.md)
 - [A gateway paid twice after `--keep-hours` was raised](raised-keep-hours-paid-twice.md)
 - [A gateway paid twice on an empty, old or copied folder](old-and-copied-outboxes.md)
 - [A gateway refused to verify the statement that it had made](a-days-statement-was-too-large-to-verify.md)
@@ -84,10 +85,12 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A spare doubted for too long, and its remedy did not always work](spare-doubted-for-too-long.md)
 - [A stalled upload was refused for good, though its key was paid](stalled-upload-called-malformed.md)
 - [A standby guessed the retention of a writer of 0.3.0](retention-of-0.3.0-was-guessed.md)
+- [A standby on a small disk halted on a batch that had no room](a-standbys-batch-had-no-room.md)
 - [A standby on a thin link never got its first batch](standby-never-caught-up-on-a-thin-link.md)
 - [A standby outgrew `--disk-mb`](standby-outgrew-its-disk-limit.md)
 - [A standby paid a key from before the upgrade again](standby-paid-an-earlier-key.md)
 - [A standby that had been off stayed full of expired keys](a-standby-stayed-full-of-expired-keys.md)
+- [A standby with a fast clock never paid its pending key, and kept taking the chain](a-fast-standby-never-paid-its-key.md)
 - [A standby with fewer `--keep-hours` paid twice](standby-with-fewer-keep-hours.md)
 - [A stranger could delay a gateway's payments, or fill its memory](strangers-at-a-gateway.md)
 - [A struck-off gateway said pending if its home had gone down first](struck-gateway-whose-home-was-down.md)
@@ -160,6 +163,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [The runbook for a lost outbox took an old slot for the head](runbook-with-a-fixed-text.md)
 - [Two carriers that boasted held most of a large firm's batches](boasting-carriers-held-most-batches.md)
 - [Two cleared copies of a converted outbox both paid](two-cleared-copies.md)
+- [Two gateways behind a balancer fought for the chain without end](two-gateways-fought-behind-a-balancer.md)
 - [Two holes in the account's retention](two-holes-in-the-retention.md)
 - [Two restarts let a rationed application fill the audit disk](restarts-renewed-the-audit-ration.md)
 - [Two runs of `submit --lines` paid a line twice](moved-lines-paid-twice.md)

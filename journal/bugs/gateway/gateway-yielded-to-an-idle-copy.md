@@ -23,7 +23,7 @@ To end the wait when the chain stands still would not do, since a slow log looks
 
 That copy never gets its key paid, as before. Its upload takes longer than the 5 to 10 s for which a writer yields that has just paid.
 The writer could yield for longer each time that a rival's term pays nothing. But a standby that only announces its hours has such a term too, and would then stop the account for minutes. We had no time to test a rule that tells them apart.
-`a_copy_on_a_slow_link_gets_its_key_paid_beside_a_busy_one` is expected to fail.
+[That rule came later.](a-slow-upload-never-got-its-turn.md)
 
 ## The tests
 

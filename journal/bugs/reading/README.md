@@ -33,6 +33,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A pause, a handover, a fallback or the end of a page ended the late check](late-check-ended-with-its-request.md)
 - [A payee kept a refuted page behind a balancer, or after its gateway restarted](a-payee-kept-a-refuted-page.md)
 - [A payee with a long tail got no page after its gateway's restart (partly open)](a-long-tail-was-never-compared.md)
+- [A payee on a thin link never got a page from shards](a-page-from-shards-had-16-mb.md)
+- [A payee waited 25 s after a firewall had forgotten its connections](a-payee-waited-on-dead-connections.md)
 - [A read by topic at one named mirror got nothing](topic-read-at-one-mirror.md)
 - [A read by topic ended in silence when too few signers kept up](topic-read-ends-at-lagging-signers.md)
 - [A read ended where the log had ended at an earlier request](old-prefix-in-a-page.md)
@@ -59,6 +61,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An offline read left out payments that it could see, and succeeded](offline-read-passed-a-visible-hole.md)
 - [Before the cut-over, the new `verify` called the old nodes' answers false](verify-blamed-the-nodes-of-the-old-release.md)
 - [Each page of a payee waited for a hung home](each-page-waited-for-a-hung-home.md)
+- [Each waiting read held a request for attestations at every mirror](each-read-asked-for-attestations.md)
 - [Followers that ended by themselves](followers-that-ended.md)
 - [Four liars stopped a validator from serving downloads](greedy-archive-requests.md)
 - [Large pages never arrived on a thin link](large-pages-on-a-thin-link.md)
@@ -72,6 +75,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One read by topic made a gateway's reads of the whole log wait for checkpoints](whole-reads-waited-for-checkpoints.md)
 - [One reader of thinned slots held up the others (partly open)](recalls-without-turns.md)
 - [One silent mirror kept another's missed blocks from being proven](a-silent-mirror-stopped-old-proofs.md)
+- [One silent mirror delayed the polls of a gateway again and again](a-silent-mirror-delayed-polls.md)
 - [Payments were called foreign although their view keys had come](foreign-by-stale-view-keys.md)
 - [Readers of a bucket that hung held up every other client](readers-of-a-hung-bucket.md)
 - [Readers that looked back at once blocked all reads of a gateway](look-backs-that-blocked-their-connection.md)

@@ -11,6 +11,7 @@ The client port, the Rust and Python libraries, and the export to PostgreSQL. In
 
 **The libraries**
 
+- A silent connection [is given up once the node has answered on a new one](dead-connections.md).
 - Plain transactions [stay with the home validator, and only lost ones are sent again](failover.md). What a lying home has swallowed [goes to a validator that is saving others](floods-and-lures.md). [A simpler router](../agreement/deleting-old-mechanisms.md) lost 40% on thin links, and was taken back.
 - The Rust library [builds no C](a-light-client.md), and [its files and the port's import each other in no circle](untying-node-and-client.md).
 - Python's client [is the Rust library](python-on-the-rust-library.md), with a verifier of its own. [One proof covers a whole batch](python-streams.md) on its streams.

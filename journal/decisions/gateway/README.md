@@ -12,6 +12,7 @@ How an application's payment counts once, and how its gateway gets it ordered qu
 - [A quoted idempotency key and its bare form](quoted-keys-and-encodings.md) are one payment, and an encoded body is refused.
 - The outbox of a release before 0.3.0 [is imported where it lies](importing-earlier-outboxes.md).
 - [A pending key keeps its number, and the journal notes only changes](a-journal-of-changes.md).
+- A gateway that has lost the chain [sends its applications away](settling-on-one-writer.md), so two of them settle on one writer behind any balancer.
 - [Keys from before the cut-over age only by beats](keys-across-the-cut-over.md), which replaces the operator's confirmation of earlier times.
 - [Every upload needs a lease on the list of parties](a-lease-on-the-parties.md).
 

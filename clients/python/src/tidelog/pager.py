@@ -101,14 +101,15 @@ class Pager:
         self._slot = min(before.retrieved, *slots)
 
     def _advance(self, **more: str) -> _Page:
-        query = {"from": self._slot, **self._terms, "discarded": self._discarded, **more}
+        query = {"from": self._slot, **self._terms, **more}
+        late_check = {"discarded": self._discarded, "tail": self._tail}
         try:
-            page = self._page({**query, "tail": self._tail})
+            page = self._page(query | late_check)
             self._tail = page.tail
         except Refused as refusal:
-            if "there is no parameter `tail`" not in refusal.detail:
+            if not any(f"there is no parameter `{it}`" in refusal.detail for it in late_check):
                 raise
-            # This gateway has 0.4.0. The tail is kept for the next one that can compare it.
+            # This gateway has 0.4.0. Both are kept for the next one that can use them.
             page = self._page(query)
         self._slot = page.next
         # A gateway that has refuted nothing names no slot, and the next page may be another's.

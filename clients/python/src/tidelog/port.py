@@ -34,15 +34,19 @@ REUSE_SECONDS = 5
 MOST_IDLE_CONNECTIONS = 256
 # A gateway answers about a key within 15 s of having the request. After this long, the answer is lost.
 KEY_SECONDS = 20
+# A body is sent in parts of this size, each with a timeout of its own.
+PART_BYTES = 32 << 10
 # A machine that crashes closes no connection, and a read may rightly take long. So silence is probed.
 PROBING = {"TCP_KEEPIDLE": 5, "TCP_KEEPALIVE": 5, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3}
+# The kernel would otherwise take a whole body at once, and hide how it leaves.
+TCP_OPTIONS = PROBING | {"TCP_NOTSENT_LOWAT": PART_BYTES}
 SOCKET_OPTIONS = [
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
     (socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1),
     # Each system has only some of these names.
     *(
-        (socket.IPPROTO_TCP, getattr(socket, it), PROBING[it])
-        for it in PROBING
+        (socket.IPPROTO_TCP, getattr(socket, it), TCP_OPTIONS[it])
+        for it in TCP_OPTIONS
         if hasattr(socket, it)
     ),
 ]
@@ -137,9 +141,8 @@ class Port:
                     pause = float(asked)
             on_retry()
             time.sleep(max(0, min(pause, deadline - time.monotonic())))
-        advice = " (a thin link may need a longer `timeout`)" if body else ""
         raise TimeoutError(
-            f"no answer in {self._timeout} s{advice}; the last trouble was {self._address}: {trouble}"
+            f"no answer in {self._timeout} s; the last trouble was {self._address}: {trouble}"
         )
 
     def _exchange(
@@ -151,19 +154,28 @@ class Port:
         deadline: float,
         is_whole: Callable[[bytearray], bool] | None,
     ) -> tuple[BaseHTTPResponse, bytearray]:
-        """One attempt. An answer that is still arriving at the `deadline` is waited for."""
+        """One attempt. A body or an answer that is still moving at the `deadline` is waited for."""
         began, text = time.monotonic(), bytearray()
+        # A socket takes neither zero nor infinity.
+        left = min(max(deadline - began, 0.001), 1e6)
+        timeout, parts = Timeout(total=left), None
+        if body is not None and len(body) > PART_BYTES:
+            parts = [body[at : at + PART_BYTES] for at in range(0, len(body), PART_BYTES)]
+            headers = {**headers, "Content-Length": str(len(body))}
+            timeout = Timeout(connect=left, read=left)
         with self._connections().urlopen(
             method,
             self._address + path,
-            body=body,
+            body=parts or body,
             headers={**self._headers, **headers},
-            # A socket takes neither zero nor infinity.
-            timeout=Timeout(total=min(max(deadline - began, 0.001), 1e6)),
+            timeout=timeout,
             retries=False,
             redirect=False,
             preload_content=False,
         ) as answer:
+            if parts:
+                began = time.monotonic()
+                deadline = began + left
             most = MOST_ANSWER_BYTES if answer.status in (200, 410) else MOST_PROBLEM_BYTES
             is_streamed = answer.status == 200 and is_whole is not None
             while part := answer.read1(1 << 16, decode_content=False):

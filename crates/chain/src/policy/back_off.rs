@@ -8,12 +8,18 @@
 //!
 //! The other copy may have died just after its takeover. So a first or second wait also ends once a
 //! poll shows that the chain has been **quiet** for two saves.
+//!
+//! A copy that loses the chain in the middle of an upload needs a longer term, and has only one way
+//! to say so: it comes back after the usual wait, a few times. Each **barren** term of that copy,
+//! in which it pays nothing, doubles the time that the others leave it.
 
 use std::time::Duration;
 
 use tidelog_core::Digest;
 
-use super::parameters::{BACK_OFF, BACK_OFF_SPREAD, COMES_BACK_WITHIN, MOST_DOUBLINGS, QUIET};
+use super::contest::Contest;
+use super::parameters::*;
+use crate::data::{KeyHash, KeyRecord};
 
 #[derive(Clone, Debug, Default)]
 pub struct BackOff {
@@ -21,8 +27,11 @@ pub struct BackOff {
     losses: u32,
     /// Whether one has counted since it last lost the chain.
     has_paid: bool,
-    /// In how many terms in a row the others have paid nothing, and when the last of those began.
+    /// In how many terms in a row the others have paid nothing, and until when a further one counts.
     barren_terms: (u32, Duration),
+    /// How often it has come back early since it last paid, because an upload was moving.
+    early_returns: u32,
+    contest: Contest,
     /// Its last wait, before any doubling.
     usual: Duration,
     /// When that wait ends at the latest, and when as things stand.
@@ -37,38 +46,56 @@ impl BackOff {
     pub fn on_written(&mut self, pays: bool) {
         (self.until, self.quiet) = (Duration::ZERO, None);
         if pays {
-            (self.losses, self.has_paid) = (0, true);
+            (self.losses, self.early_returns, self.has_paid) = (0, 0, true);
         }
     }
 
-    /// Notes that it has lost the chain `now`. A `save` has lately taken at least so long.
-    pub fn on_lost(&mut self, now: Duration, save: Duration, random: Digest) {
+    /// Notes that it has lost the chain `now`, perhaps while it `was_uploading`. A `save` has lately
+    /// taken at least so long.
+    pub fn on_lost(&mut self, now: Duration, save: Duration, was_uploading: bool, random: Digest) {
         let usual = BACK_OFF + BACK_OFF_SPREAD.mul_f64(f64::from(random.0[0]) / 256.0);
+        let returns_early = was_uploading && self.early_returns <= *BARREN_TERMS.end();
+        let fewest = if returns_early { 0 } else { self.losses };
         let is_enough = |doublings: &u32| self.has_paid || BACK_OFF * (1 << doublings) / 2 >= save;
-        let doublings = (self.losses..MOST_DOUBLINGS).find(is_enough).unwrap_or(MOST_DOUBLINGS);
-        let (barren, since) = self.barren_terms;
+        let doublings = (fewest..MOST_DOUBLINGS).find(is_enough).unwrap_or(MOST_DOUBLINGS);
         // A copy that keeps coming back without having paid is slow, and not dead.
-        let barren = if now < since + COMES_BACK_WITHIN { barren.min(MOST_DOUBLINGS) } else { 0 };
-        let (quiet, until) = (QUIET.max(2 * save), now + usual * (1 << doublings));
+        let (barren, counts_until) = self.barren_terms;
+        let barren = if now < counts_until { barren } else { 0 };
+        // One that the longest term has not helped may keep crashing, and gets no further long ones.
+        let needed = BARREN_TERMS.contains(&barren).then(|| QUIET * (1 << barren));
+        let needed = needed.unwrap_or_default();
+        let (quiet, until) = (QUIET.max(2 * save), now + needed.max(usual * (1 << doublings)));
+        self.contest.on_lost(now);
         *self = Self {
-            losses: doublings + 1,
+            losses: doublings.max(self.losses).saturating_add(1),
             has_paid: false,
-            barren_terms: (barren + 1, now),
+            barren_terms: (barren + 1, now + needed + COMES_BACK_WITHIN),
+            early_returns: self.early_returns + u32::from(returns_early),
+            contest: std::mem::take(&mut self.contest),
             usual,
             longest_until: until,
             until,
-            quiet: (doublings <= 1).then(|| (quiet * (1 << barren), now)),
+            quiet: (doublings <= 1).then(|| (quiet * (1 << barren.min(*BARREN_TERMS.end())), now)),
         };
     }
 
-    /// Notes that a batch of another copy has counted, which perhaps `pays`.
-    pub fn on_others_batch(&mut self, now: Duration, pays: bool) {
+    /// Notes that a new `key` has been refused while it yields.
+    pub fn on_refusal(&mut self, now: Duration, key: KeyHash) {
+        self.contest.on_refusal(now, key);
+    }
+
+    /// Notes that a batch of another copy has counted with these `keys`, and whether this copy still
+    /// `has_pending` ones.
+    pub fn on_others_batch(&mut self, now: Duration, keys: &[KeyRecord], has_pending: bool) {
         self.quiet = self.quiet.map(|(needed, _)| (needed, now));
-        if pays {
-            self.barren_terms.0 = 0;
+        if keys.is_empty() {
+            return;
         }
-        if pays && self.yields(now) {
-            self.until = self.longest_until.min(now + self.usual);
+        self.barren_terms.0 = 0;
+        if self.yields(now) {
+            let conceded = self.contest.on_others_keys(keys, self.usual);
+            let conceded = if has_pending { Duration::ZERO } else { conceded };
+            self.until = self.longest_until.max(conceded).min(now + self.usual);
         }
     }
 
@@ -98,8 +125,15 @@ mod tests {
     use super::*;
 
     fn wait(back_off: &mut BackOff, save_s: u64) -> u64 {
-        back_off.on_lost(Duration::ZERO, Duration::from_secs(save_s), Digest::ZERO);
+        back_off.on_lost(Duration::ZERO, Duration::from_secs(save_s), false, Digest::ZERO);
         back_off.until.as_secs()
+    }
+
+    #[test]
+    fn a_copy_that_keeps_coming_back_and_never_pays_is_given_long_terms_only_once() {
+        let mut back_off = BackOff::default();
+        let waits = [(); 9].map(|()| (back_off.on_written(true), wait(&mut back_off, 1)).1);
+        assert_eq!(waits, [5, 5, 5, 5, 16, 32, 64, 5, 5]);
     }
 
     #[test]

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use tidelog_core::{CarryEvent, Digest, DropReason, Room, SignedBatch, Timestamp, ValidatorId};
+use tidelog_core::{CarryEvent, Digest, DropReason, Room, SignedBatch, ValidatorId};
 
 use super::broken_uploads::BrokenUploads;
 use super::choosing::{Choice, Unsigned, advised_size};
@@ -44,7 +44,9 @@ pub struct Carriers {
     flights: Flights,
     hedging: Hedging,
     broken_uploads: BrokenUploads,
-    clock_reports: ClockReports,
+    pub clock_reports: ClockReports,
+    /// When a carrier last told of the progress of an upload that has outlasted [`QUIET`].
+    upload_moved_at: Option<Duration>,
     room: Option<Room>,
     /// Until when it assumes that nothing is parked, since an early batch has just been stale.
     unparked_until: Duration,
@@ -88,14 +90,9 @@ impl Carriers {
         self.broken_uploads.keeps_breaking(batch)
     }
 
-    /// By how much this many `carriers` have found the wall clock ahead.
-    pub fn clock_lead(&self, carriers: usize) -> Option<Duration> {
-        self.clock_reports.lead_found_by(carriers)
-    }
-
-    /// Notes that the chain has grown, so that the batches found ahead have counted or died.
-    pub fn forget_clock_reports(&mut self) {
-        self.clock_reports = ClockReports::default();
+    /// Whether a long upload has just been getting on.
+    pub fn is_uploading(&self, now: Duration) -> bool {
+        self.upload_moved_at.is_some_and(|at| now < at + MOVING_UPLOAD)
     }
 
     /// The shortest time that a save has lately taken.
@@ -136,7 +133,6 @@ impl Carriers {
     pub fn hear(
         &mut self,
         now: Duration,
-        clock: Timestamp,
         network: &mut Network,
         call: CallId,
         event: &CarryEvent,
@@ -157,9 +153,6 @@ impl Carriers {
             }
             CarryEvent::Ordered(batch, _) => self.note_stale(now, network, call, batch),
             CarryEvent::Dropped(batch, why) => {
-                if let DropReason::Ahead(carriers_clock) = why {
-                    self.clock_reports.note(validator, clock.since(*carriers_clock));
-                }
                 self.note_dropped(now, network, call, batch, *why);
             }
         }
@@ -169,6 +162,10 @@ impl Carriers {
     fn note_received(&mut self, now: Duration, call: CallId, bytes: u64) {
         let Some((stream, times)) = self.pool.get_mut(call) else { return };
         if stream.note_received(now, bytes, times) {
+            let is_long = |it: &Sending| it.stage == Stage::Sent && it.sent_at + QUIET <= now;
+            if self.flights.on(call).any(is_long) {
+                self.upload_moved_at = Some(now);
+            }
             self.flights.note_received(now, call, bytes, stream.is_home);
         }
     }
@@ -237,7 +234,8 @@ impl Carriers {
         batch: &Digest,
         why: DropReason,
     ) {
-        let Some((place, Sending { validator, .. })) = self.take_failed(now, call, batch) else {
+        let Some((place, Sending { validator, sent_at, .. })) = self.take_failed(now, call, batch)
+        else {
             return;
         };
         let is_leaving = self.pool.get(call).is_some_and(Stream::has_given_notice);
@@ -258,7 +256,10 @@ impl Carriers {
             }
             // The stream may name its batches by a former charter.
             DropReason::Invalid => self.fail(now, network, call),
-            DropReason::Ahead(_) => self.fail(now, network, call),
+            DropReason::Ahead(clock) => {
+                self.clock_reports.note(sent_at, validator, clock);
+                self.fail(now, network, call);
+            }
             // What a leaver has sealed is mostly still ordered.
             DropReason::Unavailable if !is_leaving => self.fail(now, network, call),
             _ if network.is_resting(now, validator) => {}

@@ -6,6 +6,7 @@ mod broken_uploads;
 mod carriers;
 mod choosing;
 mod clock_reports;
+mod contest;
 mod flights;
 mod hedging;
 mod idle_time;

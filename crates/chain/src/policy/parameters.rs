@@ -206,3 +206,14 @@ pub const MOST_DOUBLINGS: u32 = 4;
 pub const QUIET: Duration = Duration::from_secs(1);
 /// That doubles if the other comes back within this time, after a term in which it has paid nothing.
 pub const COMES_BACK_WITHIN: Duration = Duration::from_secs(60);
+/// After so many such terms the other is given 16 s at least, and after so many the most, which is
+/// 64 s. That carries the largest payment at 130 kbit/s.
+pub const BARREN_TERMS: std::ops::RangeInclusive<u32> = 4..=6;
+/// An upload is moving if some of it has arrived within this time.
+pub const MOVING_UPLOAD: Duration = Duration::from_secs(3);
+/// A copy that loses the chain twice within this time is in a contest. It then watches whether the
+/// other pays the keys that it refuses, so many at a time.
+pub const CONTEST_WITHIN: Duration = Duration::from_secs(120);
+pub const WATCHED_REFUSALS: usize = 1024;
+/// Carriers drop a batch whose timestamp is this far ahead (rule T1).
+pub const DROPPED_LEAD: Duration = Duration::from_secs(5);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ahash::HashMap;
 use serde::{Deserialize, Serialize};
-use tidelog_core::Slot;
+use tidelog_core::{Slot, Timestamp};
 
 use super::lists::{Lists, Predecessors, merged};
 use crate::data::{KeyHash, KeyRecord, Number, Request, Signing};
@@ -29,6 +29,8 @@ pub struct Backlog {
     pub lists: Lists,
     /// When those were taken that this process has taken itself.
     pub taken_at: BTreeMap<Number, Duration>,
+    /// See [`Pending::taken_by`].
+    pub taken_by: Timestamp,
     /// No batch before this slot has one of them. The index must hold all that it knows of the later ones.
     pub absent_before: Slot,
     /// The number of the next new key.
@@ -107,6 +109,7 @@ pub struct Pending {
     /// The latest changes, with all that concern a number from `first` on.
     changes: VecDeque<Change>,
     change_count: u64,
+    pub(super) taken_by: Timestamp,
 }
 
 #[derive(Clone, Debug)]
@@ -133,9 +136,9 @@ fn length(request: &Request) -> usize {
 
 impl Pending {
     pub(super) fn restore(backlog: Backlog) -> Self {
-        let Backlog { requests, cancelled, lists, taken_at, next_number, .. } = backlog;
+        let Backlog { requests, cancelled, lists, taken_at, taken_by, next_number, .. } = backlog;
         let first = requests.first().map_or(next_number, |(number, _)| *number);
-        let mut pending = Self { first, lists, ..Self::default() };
+        let mut pending = Self { first, lists, taken_by, ..Self::default() };
         for (number, request) in requests {
             if number >= pending.next_number() && pending.number_of(request.key()).is_none() {
                 pending.entries.resize((number - first) as usize, None);
@@ -147,6 +150,12 @@ impl Pending {
         cancelled.into_iter().for_each(|number| _ = pending.cancel(number));
         pending.changes.clear();
         pending
+    }
+
+    /// The wall clock when the newest was taken or cancelled, if that is known. No batch of them is
+    /// dated earlier (rule T1).
+    pub fn taken_by(&self) -> Timestamp {
+        self.taken_by
     }
 
     /// How many there are.

@@ -302,6 +302,17 @@ impl Writer {
         Admission::New(self.pending.push(request.clone(), Some(now)))
     }
 
+    /// Notes that a key has been taken or cancelled by this time of the `wall` clock.
+    pub fn note_intake(&mut self, wall: Timestamp) {
+        self.pending.taken_by = wall;
+    }
+
+    /// The time to sign by a `wall` clock that carriers find ahead by this `lead`. They may be the
+    /// ones that are wrong, so it is never before the keys were taken.
+    pub fn time_to_sign(&self, wall: Timestamp, lead: Duration) -> Timestamp {
+        wall.minus(lead).max(self.pending.taken_by).min(wall)
+    }
+
     pub fn place_behind(&mut self, number: Number, predecessors: Predecessors) {
         self.pending.place_behind(number, predecessors);
     }

@@ -30,7 +30,9 @@ fn a_writer_whose_clock_is_ahead_says_so_and_pays_once_that_is_set_back() {
     copy.pay(world.now, "k", "data");
     world.run_until(&mut copy, |it| it.payer.clock_lead().is_some());
     world.run_for(&mut copy, seconds(30));
-    assert_eq!((copy.payer.clock_lead(), copy.outcome("k")), (Some(Duration::from_hours(1)), None));
+    // The test's clocks stand still, while the copy counts on from what each carrier has said.
+    let minutes = copy.payer.clock_lead().map(|it| it.as_secs().div_ceil(60));
+    assert_eq!((minutes, copy.outcome("k")), (Some(60), None));
 
     copy.clock = today();
     world.run_until(&mut copy, |it| it.is_saved("k"));
@@ -40,7 +42,26 @@ fn a_writer_whose_clock_is_ahead_says_so_and_pays_once_that_is_set_back() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
+fn a_key_from_before_a_leap_of_the_clock_is_paid_at_once_and_is_not_dated_before_it_was_taken() {
+    let mut world = World::new();
+    let mut copy = world.start(config(0));
+    for late in &mut world.validators[..2] {
+        late.clock = today().minus(Duration::from_hours(9));
+    }
+    copy.pay(world.now, "k", "data");
+    copy.clock = today().plus(Duration::from_hours(1));
+    copy.restart(world.now);
+    assert!(world.run_until(&mut copy, |it| it.is_saved("k")) < seconds(5));
+    let header = world.log.chain().last().unwrap().proof.header.payer().unwrap();
+    assert!((today()..today().plus(seconds(5))).contains(&header.part.context.unwrap().timestamp));
+    assert!(copy.payer.clock_lead().is_some() && copy.payer.awaits_beats());
+
+    // The validators were wrong after all, and have set their clocks.
+    copy.payer.handle_time(world.now, copy.clock);
+    assert_eq!(copy.payer.clock_lead(), None);
+}
+
+#[test]
 fn a_copy_whose_clock_is_ahead_stops_taking_the_chain_from_a_busy_one() {
     let mut world = World::new();
     let (mut busy, mut ahead) = (world.start(config(0)), Copy::new(world.now, config(0)));
@@ -57,7 +78,24 @@ fn a_copy_whose_clock_is_ahead_stops_taking_the_chain_from_a_busy_one() {
         world.log.takeovers()
     };
     let [first, .., last] = [(); 5].map(|()| takeovers_after_a_minute(&mut world));
-    assert_eq!(first, last, "known issue");
+    assert_eq!(first, last);
+}
+
+#[test]
+fn a_key_that_a_fast_clock_has_taken_is_paid_beside_a_busy_copy_once_that_time_has_come() {
+    let mut world = World::new();
+    let (mut busy, mut ahead) = (world.start_writer(config(0)), world.start(config(0)));
+    let began = world.now;
+    ahead.clock = today().plus(seconds(60));
+    ahead.pay(world.now, "k", "data");
+    while !ahead.is_saved("k") {
+        assert!(world.now < began + seconds(65) && world.log.takeovers() < 7);
+        busy.pay(world.now, &format!("{:?}", world.now), "data");
+        let time = today().plus(world.now - began);
+        world.set_all(|it| it.clock = time);
+        (busy.clock, ahead.clock) = (time, time.plus(seconds(60)));
+        (0..4).for_each(|_| world.tick(&mut [&mut busy, &mut ahead]));
+    }
 }
 
 #[test]

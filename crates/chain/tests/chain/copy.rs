@@ -143,6 +143,7 @@ impl Copy {
             next_number: pending.next_number(),
             lists: pending.lists().clone(),
             taken_at: BTreeMap::new(),
+            taken_by: pending.taken_by(),
             signings: self.signings.clone(),
             running_time: self.payer.running_time(),
             answered_at: None,

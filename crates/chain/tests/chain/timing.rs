@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidelog_chain::{Config, Role};
+use tidelog_chain::{Config, KeyHash, Role};
 use tidelog_core::ValidatorId;
 
 use crate::copy::{Copy, config};
@@ -117,7 +117,7 @@ fn a_copy_yields_for_long_only_until_the_other_has_paid() {
     assert!((seconds(5)..seconds(11)).contains(&wait), "{wait:?}");
 }
 
-/// Runs a copy whose only batch needs 20 s to arrive, beside one that is given a key every second, for ten minutes.
+/// Runs a copy whose only batch never arrives, beside one that is given a key every second, for ten minutes.
 fn slow_beside_busy() -> (World, Copy) {
     let mut world = World::new();
     let (mut busy, mut slow) = (world.start_writer(config(0)), world.start(config(0)));
@@ -141,10 +141,90 @@ fn a_copy_that_gets_nothing_paid_disturbs_a_busy_writer_ever_more_rarely() {
     assert!(takeovers < 22, "{takeovers}");
 }
 
+/// Runs a copy whose only payment takes so many seconds to upload, beside one that is given a key
+/// every second, for twenty minutes. Returns when it was saved, and when the busy one has yielded.
+fn uploading_beside_busy(upload_s: u32) -> (Option<u32>, Vec<u32>) {
+    let mut world = World::new();
+    let (mut busy, mut slow) = (world.start_writer(config(0)), world.start(config(0)));
+    world.link_bytes_per_s = 900_000.0 / f64::from(upload_s);
+    slow.pay(world.now, "slow", &"x".repeat(900_000));
+    let (mut saved_at, mut yielded) = (None, Vec::new());
+    for second in 0..1200 {
+        match busy.payer.role() {
+            Role::Yielding => yielded.push(second),
+            _ => _ = busy.pay(world.now, &second.to_string(), "data"),
+        }
+        (0..20).for_each(|_| world.tick(&mut [&mut busy, &mut slow]));
+        saved_at = saved_at.or(slow.is_saved("slow").then_some(second));
+    }
+    (saved_at, yielded)
+}
+
+#[test]
+fn a_copy_on_a_slow_link_gets_its_key_paid_beside_a_busy_one() {
+    let (saved_at, yielded) = uploading_beside_busy(20);
+    println!("{saved_at:?} {}", yielded.len());
+    assert!(saved_at.is_some_and(|at| at < 300 && yielded.iter().all(|it| *it < at + 10)));
+}
+
+#[test]
+fn a_copy_whose_upload_outlasts_every_term_soon_stops_asking_for_long_ones() {
+    let (_, yielded) = uploading_beside_busy(200);
+    println!("{yielded:?}");
+    let lately = yielded.iter().filter(|it| **it >= 600).count();
+    assert!(lately < 30, "the busy one has yielded for {lately} of the last 600 s");
+}
+
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_copy_on_a_slow_link_gets_its_key_paid_beside_a_busy_one() {
-    assert!(slow_beside_busy().1.is_saved("slow"), "known issue: each takeover kills its batch");
+fn a_copy_gets_its_key_paid_beside_a_busy_one_however_slow_its_link() {
+    assert!(uploading_beside_busy(200).0.is_some(), "known issue: each takeover kills its batch");
+}
+
+/// Two copies are each given a key five times a second. One that yields refuses it, and it then goes
+/// to the other if that `is_reachable`. Returns the takeovers of the third minute, and the longest
+/// time for which either copy has refused all keys.
+fn behind_a_round_robin(is_reachable: bool) -> (usize, Duration) {
+    let mut world = World::new();
+    let mut copies = [world.start_writer(config(0)), world.start(config(0))];
+    let (mut before, mut longest, mut taken_at) = (0, Duration::ZERO, [world.now; 2]);
+    for step in 0..900 {
+        for place in 0..2 {
+            let key = format!("{step} {place}");
+            if copies[place].payer.role() != Role::Yielding {
+                copies[place].pay(world.now, &key, "data");
+                taken_at[place] = world.now;
+                continue;
+            }
+            copies[place].payer.handle_refusal(world.now, KeyHash::of(key.as_bytes()));
+            longest = longest.max(world.now - taken_at[place]);
+            if is_reachable {
+                copies[1 - place].pay(world.now, &key, "data");
+            }
+        }
+        if is_reachable
+            && let Some(place) = copies.iter().position(|it| it.payer.role() == Role::Yielding)
+        {
+            // Its applications were sent away, and retry at the other.
+            for (_, request) in copies[place].payer.pending().clone().iter() {
+                copies[1 - place].offer(world.now, request.clone());
+            }
+        }
+        (0..4).for_each(|_| world.tick(&mut copies.each_mut()));
+        before = if step == 600 { world.log.takeovers() } else { before };
+    }
+    (world.log.takeovers() - before, longest)
+}
+
+#[test]
+fn two_copies_that_are_both_given_keys_settle_on_one_writer() {
+    assert_eq!(behind_a_round_robin(true).0, 0);
+}
+
+#[test]
+fn an_application_that_reaches_only_the_copy_that_yields_is_not_shut_out() {
+    let (takeovers, longest) = behind_a_round_robin(false);
+    assert!(takeovers > 0 && longest < seconds(11), "{takeovers} takeovers, and {longest:?}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -21,12 +22,12 @@ use tonic_reflection::pb::v1::ServerReflectionRequest;
 use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
 use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
 
+use super::movement::Movement;
 use crate::dev;
 
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-/// A machine that crashes closes no connection. So one that is silent for this long is probed, so many times.
-const SILENCE: Duration = Duration::from_secs(5);
-const PROBES: u32 = 3;
+/// That includes the handshake of TLS.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 /// A receipt holds its transaction and the pages around it, in base64.
 const MOST_ANSWER_BYTES: usize = 64 << 20;
 
@@ -81,6 +82,7 @@ pub(super) struct Gateway {
     /// The identity of the cluster in which it is meant to pay.
     cluster: AsciiMetadataValue,
     patience: Duration,
+    movement: Movement,
 }
 
 /// The attempts to get one answer. They can be interrupted and go on, which puts neither time off.
@@ -92,7 +94,7 @@ struct Attempts {
 }
 
 impl Gateway {
-    /// It gives up on a call after `patience`.
+    /// It gives up on a call after `patience`, unless its request or its answer is moving.
     pub fn new(address: Address, cluster: &Cluster, patience: Duration) -> Result<Self> {
         let address = address.flags;
         let read = |path: &PathBuf| {
@@ -125,16 +127,12 @@ impl Gateway {
         let token = token.context("cannot read the file of --gateway-token-file")?;
         let token = token.map(|token| format!("Bearer {}", token.trim()).parse()).transpose();
         let token = token.context("--gateway-token-file holds more than a token")?;
-        let endpoint = endpoint
-            .connect_timeout(SILENCE * PROBES)
-            .tcp_keepalive(Some(SILENCE))
-            .tcp_keepalive_interval(Some(SILENCE))
-            .tcp_keepalive_retries(Some(PROBES));
-        let channel = endpoint.connect_lazy();
+        let endpoint = endpoint.connect_timeout(CONNECT_TIMEOUT);
+        let (channel, movement) = Movement::on_channel_to(&endpoint);
         let schema = ServerReflectionClient::new(channel.clone());
         let stub = GatewayClient::new(channel).max_decoding_message_size(MOST_ANSWER_BYTES);
         let cluster = cluster.committee.id().to_string().parse().expect("hex is ASCII");
-        Ok(Self { url, stub, schema, token, cluster, patience })
+        Ok(Self { url, stub, schema, token, cluster, patience, movement })
     }
 
     fn request<T>(&self, message: T) -> Request<T> {
@@ -157,28 +155,36 @@ impl Gateway {
         Attempts { next_at, end, trouble }: &mut Attempts,
         mut attempt: impl AsyncFnMut() -> Result<T, Status>,
     ) -> Result<T> {
-        let attempts = async {
-            loop {
-                // Even a time that has passed would cost a tick of the timer.
-                if *next_at > Instant::now() {
-                    sleep_until(*next_at).await;
-                }
-                match attempt().await {
-                    Err(status) if may_pass(&status) => *trouble = format!(" ({})", reason(status)),
-                    answer => return answer,
-                }
-                *next_at = Instant::now() + RETRY_AFTER;
-            }
-        };
         let (url, after) = (&self.url, self.patience);
-        match timeout_at(*end, attempts).await {
-            Ok(answer) => {
-                answer.map_err(|it| anyhow!("the gateway at {url} refuses: {}", reason(it)))
+        // Only a failure ends it here, since a caller may have dropped an attempt that was moving.
+        while *next_at < *end {
+            // Even a time that has passed would cost a tick of the timer.
+            if *next_at > Instant::now() {
+                sleep_until(*next_at).await;
             }
-            Err(_) if trouble.is_empty() => bail!(
-                "no answer from the gateway at {url} after {after:?} (a thin link may need a longer --timeout)"
-            ),
-            Err(_) => bail!("no answer from the gateway at {url} after {after:?}{trouble}"),
+            match self.while_moving(*end, attempt()).await {
+                Some(Err(status)) if may_pass(&status) => {
+                    *trouble = format!(" ({})", reason(status))
+                }
+                Some(answer) => {
+                    return answer
+                        .map_err(|it| anyhow!("the gateway at {url} refuses: {}", reason(it)));
+                }
+                None => break,
+            }
+            *next_at = Instant::now() + RETRY_AFTER;
+        }
+        bail!("no answer from the gateway at {url} after {after:?}{trouble}")
+    }
+
+    /// The outcome of `attempt`, unless it is `end` and nothing has moved for a whole timeout.
+    async fn while_moving<T>(&self, end: Instant, attempt: impl Future<Output = T>) -> Option<T> {
+        let (mut attempt, due) = (pin!(attempt), || end.max(self.movement.last() + self.patience));
+        loop {
+            let outcome = timeout_at(due(), &mut attempt).await.ok();
+            if outcome.is_some() || due() <= Instant::now() {
+                return outcome;
+            }
         }
     }
 

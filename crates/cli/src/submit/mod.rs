@@ -5,6 +5,7 @@
 mod earlier_keys;
 mod gateway;
 mod input;
+mod movement;
 mod output;
 mod payments;
 mod plain;

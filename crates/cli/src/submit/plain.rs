@@ -88,7 +88,7 @@ async fn collect(
                 last_news = Instant::now();
             }
             None if output.progress.saved == sent.get() => last_news = Instant::now(),
-            None if last_news.elapsed() > timeout => {
+            None if saves.stalled_for(last_news.elapsed()) > timeout => {
                 let trouble = saves.trouble().map(Box::new);
                 return Err(with_remedy(Error::Timeout { after: timeout, trouble }));
             }

@@ -56,7 +56,7 @@ pub(super) struct Route {
     /// When it last proved something saved.
     delivered: Option<Instant>,
     /// The bytes of `owed` that are not accepted.
-    unaccepted: usize,
+    pub unaccepted: usize,
     /// The bytes that it had accepted by then, each fading over about a second.
     accepted: (f64, Instant),
     /// When its latest ban ends, and how long that is.

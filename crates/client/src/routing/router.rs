@@ -136,6 +136,11 @@ impl Router {
         (found > 0 && found as u64 == numbers.end - numbers.start).then_some(runs)
     }
 
+    /// How many bytes `validator` has been sent, and has neither accepted nor refused.
+    pub(crate) fn unaccepted(&self, validator: ValidatorId) -> usize {
+        self.state.rank(validator).map_or(0, |rank| self.state.routes[rank].unaccepted)
+    }
+
     /// One verified answer of `validator` proves all these transactions saved. Returns those for
     /// which that is news.
     pub fn saved(

@@ -83,7 +83,7 @@ impl Sources {
         if total / AUDIBLE_BYTES > request.total / AUDIBLE_BYTES {
             (request.heard, self.heard) = (now, now);
         }
-        (request.total, request.recent) = (total, request.recent + bytes);
+        (request.total, request.recent, request.is_silent) = (total, request.recent + bytes, false);
         request.download.get_or_insert(Download { began: now, bytes: 0 }).bytes += bytes;
         self.pace.on_bytes(now, bytes, bytes == total);
     }
@@ -113,6 +113,20 @@ impl Sources {
             self.pace.on_answer();
         }
         is_new
+    }
+
+    /// `source` has stopped answering even pings. If it is a mirror, another is asked at once, and
+    /// may end the read. Its own request stays open, and a download that it has begun is waited for.
+    pub fn handle_silence(&mut self, now: Duration, source: NodeId) {
+        let is_alone = self.open.len() == 1;
+        let is_idle = |it: &&mut Request| it.source == source && it.download.is_none();
+        if self.roster.role(source) == Role::Mirror
+            && let Some(request) = self.open.iter_mut().find(is_idle)
+            && !std::mem::replace(&mut request.is_silent, true)
+            && is_alone
+        {
+            self.replace_at = Some(now);
+        }
     }
 
     /// The log is known to go on beyond all answers, so silence does not mean that it is idle.
@@ -157,7 +171,8 @@ impl Sources {
         if self.is_end_claimed {
             match self.principal.map(|it| (it, self.rank(it))) {
                 Some((principal, None)) => return self.ask(now, principal),
-                Some((_, Some(rank))) if now < self.open[rank].heard + GRACE => {}
+                Some((_, Some(rank)))
+                    if !self.open[rank].is_silent && now < self.open[rank].heard + GRACE => {}
                 _ => return Action::End,
             }
         }

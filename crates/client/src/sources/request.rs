@@ -26,6 +26,8 @@ pub struct Request {
     pub answered: Option<Answered>,
     /// Since when a younger request is ahead of it, and how far that had got then.
     pub behind: Option<(Duration, Slot)>,
+    /// Whether its source has stopped answering even pings.
+    pub is_silent: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -63,6 +65,7 @@ impl Request {
             download,
             answered,
             behind,
+            is_silent: false,
         }
     }
 

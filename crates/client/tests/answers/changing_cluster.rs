@@ -45,6 +45,8 @@ pub struct Conduct {
     pub is_off: bool,
     pub calls: Vec<&'static str>,
     pub has_seen_token: bool,
+    /// How many proofs it has sent.
+    pub proofs: usize,
 }
 
 #[derive(Clone)]
@@ -329,10 +331,9 @@ impl Tidelog for Port {
         }
         let truth = (epoch, self.cluster.files[epoch as usize].handovers().to_vec());
         let (epoch, proofs) = node.lock().claim.clone().unwrap_or(truth);
-        Ok(Response::new(api::Handovers {
-            epoch,
-            ..api::Handovers::page(&proofs, request.get_ref().from_epoch)
-        }))
+        let page = api::Handovers::page(&proofs, request.get_ref().from_epoch);
+        node.lock().proofs += page.handovers.len();
+        Ok(Response::new(api::Handovers { epoch, ..page }))
     }
 
     async fn propose_charter(

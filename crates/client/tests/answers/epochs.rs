@@ -63,6 +63,14 @@ async fn one_founder_that_is_left_leads_a_client_to_the_present_members() {
 }
 
 #[tokio::test]
+async fn a_client_that_is_several_charters_behind_does_not_download_them_from_everybody() {
+    let cluster = ChangingCluster::start(4);
+    assert_eq!(cluster.client(0, Options::default()).update().await.unwrap().epoch(), 4);
+    let senders = cluster.nodes.iter().filter(|it| it.lock().proofs > 0).count();
+    assert!(senders <= 2, "{senders} nodes have sent them");
+}
+
+#[tokio::test]
 async fn a_read_by_topic_turns_to_the_mirror_that_a_charter_adds() {
     let cluster = ChangingCluster::start(1);
     let client = cluster.client(0, Options::default());

@@ -1,9 +1,12 @@
 //! What a payee makes of shards that lie, hang or answer in pieces (rule U8).
 
+use std::time::Duration;
+
 use futures::{StreamExt, TryStreamExt};
 use tidelog_api as api;
-use tidelog_client::{Alerts, Options};
-use tidelog_core::TopicProof;
+use tidelog_client::{Alerts, Options, Select};
+use tidelog_core::{Slot, TopicProof};
+use tokio::time::timeout;
 
 use crate::attested::{honest_log, read};
 use crate::mirrors::*;
@@ -16,7 +19,10 @@ fn coordinator(report: &Report, relay: Conduct) -> Conduct {
     let honest = reporting(report);
     let unjoin = |mut page: api::Page| {
         let parts = page.attested.iter_mut().flat_map(|it| &mut it.parts);
-        for slot in parts.flat_map(|it| &mut it.slots) {
+        for slot in parts.flat_map(|it| {
+            it.batch_bytes = 300_000;
+            &mut it.slots
+        }) {
             if let Some(proof) = slot.topic.take_if(|it| it.size > 0) {
                 let root = TopicProof::try_from(proof).unwrap().root(TOPIC.as_bytes()).unwrap();
                 slot.awaited = Some(root.0.to_vec().into());
@@ -81,4 +87,17 @@ async fn a_shard_that_lies_hangs_or_refuses_changes_no_payment_and_gets_no_mirro
             assert_eq!(client.alerts(), Alerts::default());
         }
     }
+}
+
+#[tokio::test]
+async fn the_first_slots_of_a_large_page_are_given_out_before_the_shards_have_sent_the_rest() {
+    let log = honest_log(5);
+    let truth = truth(&log);
+    let attests = || two_faced(silent(), reporting(&truth));
+    let mirrors = [coordinator(&truth, silent()), attests(), attests()];
+    // Nobody ever sends the even slots.
+    let (client, _) = client_with_shards(&log, mirrors, vec![shard(&truth, 1)], Options::default());
+    let select = Select { from: Slot(1), topic: Some(TOPIC.into()), ..Select::default() };
+    let page = timeout(Duration::from_secs(120), client.entries(select).next()).await.unwrap();
+    assert_eq!(page.unwrap().unwrap().next, Slot(2));
 }

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use tidelog_client::sources::Failure::*;
+use tidelog_client::sources::{Action, Plan, Role, Sources};
+use tidelog_core::NodeId;
 
 use crate::world::Conduct::{self, *};
 use crate::world::{World, seconds};
@@ -56,4 +58,21 @@ fn a_slow_page_of_a_mirror_arrives_whatever_the_validators_lack() {
         let world = World { link_bytes_per_s: 1000, ..world };
         world.read().assert_complete(&world, world.ideal() + seconds(1));
     }
+}
+
+#[test]
+fn a_mirror_that_answers_no_ping_is_still_asked_and_is_not_waited_for() {
+    let [first, second] = [4, 5].map(NodeId);
+    let sources = vec![(first, Role::Mirror), (second, Role::Mirror)];
+    let plan =
+        Plan { sources, liars: 1, retries: false, patience: Some(seconds(30)), deadline: None };
+    let (mut read, now) = (Sources::new(&plan), Duration::ZERO);
+    assert_eq!(read.poll(now), Action::Ask(first));
+    read.handle_silence(now, first);
+    assert_eq!(read.poll(now), Action::Ask(second));
+    read.handle_end(now, second);
+    assert_eq!(read.poll(now), Action::End);
+    // Its first byte gives it its say again.
+    read.handle_bytes(now, first, 1);
+    assert!(matches!(read.poll(now), Action::Wait(_)));
 }

@@ -32,8 +32,9 @@ pub enum Message {
     Claim(Reply<()>),
     /// Asks for the chain to be read.
     Doubt(Reply<()>),
-    /// The log is proven to have reached this beat, and had not passed it at the gateway's start.
-    Beat(Beat, Reply<()>),
+    /// The log is proven to have reached this beat and this time, and had not passed them at the
+    /// gateway's start.
+    Beat(Beat, Option<Timestamp>, Reply<()>),
 }
 
 /// What the port has found out about some requests before it offers them.
@@ -125,6 +126,8 @@ pub struct State {
     /// By how much its carriers find its wall clock ahead, if they drop its batches for that.
     pub clock_lead: Option<Duration>,
     pub usage: Usage,
+    /// Whether the folder has no room for the keys that it must read next.
+    pub lacks_room: bool,
     pub pending: usize,
     pub pending_bytes: u64,
     pub pending_limit: u64,
@@ -155,7 +158,7 @@ impl State {
         match (self.is_starting, self.lacks_batches_for) {
             _ if let Some(lack) = &self.lacks_view_key => Some(Refusal::LacksViewKey(lack.clone())),
             (true, Some(left)) => Some(Refusal::LacksBatches(minutes(left))),
-            (true, _) if self.usage.room() == 0 => Some(Refusal::TooSmall),
+            (true, _) if self.lacks_room => Some(Refusal::TooSmall),
             (true, _) => Some(Refusal::Starting(self.next_slot)),
             _ => self.lacks_earlier_for.map(minutes).map(Refusal::LacksEarlier),
         }
@@ -187,6 +190,12 @@ impl State {
                 Some(Refusal::ClockAhead { own, validators: own.minus(lead) })
             }),
         }
+    }
+
+    /// Why nobody should wait here for a pending key. If its retry goes to the gateway that has just
+    /// taken over, that one pays it, and this one need not take the chain back.
+    pub fn dismissal(&self) -> Option<Refusal> {
+        self.exclusion().or((self.role == Role::Yielding).then_some(Refusal::Yielding))
     }
 
     /// Why a new key is not taken now.

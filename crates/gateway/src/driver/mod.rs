@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_chain::{KeyHash, Request, Role};
-use tidelog_core::{Beat, Slot};
+use tidelog_core::{Block, Slot};
 use tokio::sync::{mpsc, oneshot, watch};
 
 pub use self::exposure::Exposure;
@@ -100,9 +100,9 @@ impl Handle {
         Ok(())
     }
 
-    /// Tells it that the log is proven to have reached `beat`.
-    pub async fn note_beat(&self, beat: Beat) -> Result<(), Refusal> {
-        self.call(|reply| Message::Beat(beat, reply)).await
+    /// Tells it that the log is proven to have reached the beat and the time of `block`.
+    pub async fn note_block(&self, block: Block) -> Result<(), Refusal> {
+        self.call(|reply| Message::Beat(block.beat(), block.time(), reply)).await
     }
 
     /// Waits for a state that `is_wanted`. It fails if the folder is halted.
@@ -119,7 +119,7 @@ impl Handle {
     /// What to tell somebody whose request the thread has dropped.
     pub fn why_dropped(&self) -> Refusal {
         let exclusion =
-            self.condition().map_or_else(|why| Some(Refusal::Halted(why)), |it| it.exclusion());
+            self.condition().map_or_else(|why| Some(Refusal::Halted(why)), |it| it.dismissal());
         exclusion.unwrap_or(Refusal::Halted("its disk has just failed".into()))
     }
 

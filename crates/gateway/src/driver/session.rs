@@ -251,8 +251,7 @@ impl Session {
         announce(report.send_replace(Ok(state.clone())).ok().as_ref(), &state);
         settled.answer();
         releases.into_iter().for_each(|release| release());
-        if state.exclusion().is_some() {
-            // Only another gateway, or an operator, can end their keys.
+        if state.dismissal().is_some() {
             self.waiting = Waiting::default();
         }
     }
@@ -334,8 +333,9 @@ impl Session {
                 self.payer.handle_doubt(self.now());
                 Box::new(|| drop(reply.send(Ok(()))))
             }
-            Message::Beat(beat, reply) => {
+            Message::Beat(beat, time, reply) => {
                 self.follow_charters();
+                time.into_iter().for_each(|it| self.payer.handle_time(self.now(), it));
                 self.payer.handle_beat(self.now(), beat);
                 Box::new(|| drop(reply.send(Ok(()))))
             }
@@ -351,6 +351,7 @@ impl Session {
         sequence: Option<Sequence>,
         Vetting { read_until, objections }: Vetting,
     ) -> Result<Result<Offered, Refusal>, Error> {
+        self.payer.handle_wall_clock(wall_clock());
         let (now, needed) = (self.now(), requests.iter().map(room_for).sum());
         if self.folder.spare_bytes() < needed && !self.folder.usage().is_full {
             self.folder.commit(self.payer.running_time(), self.payer.pending())?;
@@ -386,6 +387,11 @@ impl Session {
                     }
                     (Ok(None), Some(wait @ (Refusal::Busy | Refusal::Starting(_)))) => {
                         return Ok(Err(wait.clone()));
+                    }
+                    // This ends a stream, so that a balancer chooses anew for its application.
+                    (Ok(None), Some(Refusal::Yielding)) => {
+                        self.payer.handle_refusal(now, request.key());
+                        return Ok(Err(Refusal::Yielding));
                     }
                     // No clock shows how long a request has waited on a machine that was paused. If the history now
                     // begins beyond what had been read then, another gateway may have paid the key in between (rule T6).
@@ -554,6 +560,7 @@ impl Session {
 
     fn make_room(&mut self, now: Duration, wanted: u64) -> Result<(), Error> {
         let running = self.payer.running_time();
+        self.folder.expect(self.payer.wanted_room());
         self.folder.make_room_for(running, self.payer.horizon(), wanted)?;
         if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(now, reach, self.folder.usage().room());
@@ -626,6 +633,7 @@ impl Session {
             needed_retention: self.needed_retention,
             clock_lead: self.payer.clock_lead(),
             usage: self.folder.usage(),
+            lacks_room: self.folder.lacks_room(),
             pending: pending.len(),
             pending_bytes: pending.bytes() as u64,
             pending_limit: self.pending_limit.min(self.folder.pending_limit()),

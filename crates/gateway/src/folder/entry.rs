@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tidelog_chain::{Change, Number, Predecessors, Signing};
-use tidelog_core::Slot;
+use tidelog_core::{Slot, Timestamp};
 
 use super::label::Owner;
 
@@ -27,6 +27,8 @@ pub struct Entry {
     pub progress: Progress,
     /// The envelopes of the keys that were taken since the last entry. They have the highest numbers.
     pub taken: Vec<(Bytes, Predecessors)>,
+    /// The wall clock when the newest pending key was taken.
+    pub taken_by: Timestamp,
     /// How many changes all earlier entries have, which shows whether one of those is lost.
     pub changes_before: u64,
     pub changes: Vec<Change>,

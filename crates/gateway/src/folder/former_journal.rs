@@ -88,6 +88,18 @@ impl FormerEntry {
         });
         let progress = Progress { first_pending, next_number, absent_before };
         let (taken, changes_before, changes) = (taken.collect(), 0, Vec::new());
-        (Entry { owner, clock, progress, taken, changes_before, changes, signings }, pending)
+        (
+            Entry {
+                owner,
+                clock,
+                progress,
+                taken,
+                taken_by: Default::default(),
+                changes_before,
+                changes,
+                signings,
+            },
+            pending,
+        )
     }
 }

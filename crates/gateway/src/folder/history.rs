@@ -31,6 +31,8 @@ const BATCHES: &str = "batches";
 const ACKS: &str = "acks";
 /// A segment ends with the batch that takes it to this many keys, since those are in memory.
 const SEGMENT_KEYS: usize = 250_000;
+/// The offset of a batch that was never stored, which lies beyond the end of any segment.
+const NO_BATCH: u64 = 1 << 40;
 /// How often the clock is written down while no link does that.
 const CLOCK_STEP: Time = 10_000;
 
@@ -309,7 +311,8 @@ impl History {
         if self.ages.extend(&proof, date) {
             self.write_label();
         }
-        let batch_offset = if keys.is_empty() { 0 } else { self.batches.push_bytes(batch.bytes()) };
+        let is_kept = !keys.is_empty() && !batch.bytes().is_empty();
+        let batch_offset = if is_kept { self.batches.push_bytes(batch.bytes()) } else { NO_BATCH };
         let stored = StoredLink { proof, keys, batch_offset, end: self.end };
         let offset = self.links.push(&stored);
         let open = self.segments.back_mut().expect("one is open");
@@ -393,6 +396,23 @@ pub fn evidence(
         link.proof.acks = find_acks(files, record)?.0.unwrap_or_default();
     }
     Ok((Some(link.proof), files.record(&numbered(BATCHES, segment), link.batch_offset)?))
+}
+
+/// Deletes the oldest batches until the disk's room is this `part` of what they all took. An open
+/// folder does the same, but opening and the first round may have to write before that.
+pub fn make_room_to_open(files: &Files, part: u64) -> Result<(), Error> {
+    let mut paths =
+        Vec::from_iter(files.numbers(BATCHES)?.into_iter().map(|it| numbered(BATCHES, it)));
+    let wanted = paths.iter().map(|it| files.size(it)).sum::<Result<u64, _>>()? / part;
+    // That of the open segment is written on.
+    paths.pop();
+    for path in paths {
+        if files.room()? >= wanted {
+            break;
+        }
+        files.remove(&path)?;
+    }
+    Ok(())
 }
 
 /// What `acks/` takes. Other threads write there.

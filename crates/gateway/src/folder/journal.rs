@@ -177,6 +177,7 @@ impl Journal {
             clock,
             progress: self.progress_of(pending, absent_before),
             taken: std::mem::take(&mut self.taken),
+            taken_by: pending.taken_by(),
             changes_before: self.change_count,
             changes,
             signings: std::mem::take(&mut self.signings),

@@ -44,10 +44,10 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tidelog_chain::{
-    Backlog, Horizon, KeyHash, Link, Number, Pending, Postponed, Predecessors, Reach, Request,
-    Signing, Stated, Tip,
+    Backlog, Horizon, KEY_BYTES, KeyHash, Link, Number, Pending, Postponed, Predecessors, Reach,
+    Request, Signing, Stated, Tip,
 };
-use tidelog_core::{Ack, OrderProof, Position, Receipt, SlotTime};
+use tidelog_core::{Ack, Batch, OrderProof, Position, Receipt, SlotTime};
 use tidelog_store::Disk;
 
 use self::former_acks::FormerAcks;
@@ -128,6 +128,8 @@ pub struct Folder {
     reserved: Reserved,
     /// The room that it was last asked for and could not make.
     lacked_bytes: u64,
+    /// What the keys of the next batch that it is to read will take.
+    expected_bytes: u64,
     /// What `acks/` takes, and when that is next measured.
     ack_bytes: (u64, Duration),
     usage: Usage,
@@ -221,6 +223,7 @@ impl Folder {
         disk_bytes: u64,
     ) -> Result<(Self, Backlog), Error> {
         label::read(files, owner)?;
+        history::make_room_to_open(files, MARGIN)?;
         let (journal, mut backlog) = Journal::open(files, owner)?;
         let run_bytes = disk_bytes.min(files.call("", |disk| disk.room())?) / MARGIN / 2;
         let first_pending = backlog.requests.first().map_or(Number::MAX, |(number, _)| *number);
@@ -239,6 +242,7 @@ impl Folder {
             former_acks,
             reserved,
             lacked_bytes,
+            expected_bytes: 0,
             ack_bytes,
             usage,
             taken_writes,
@@ -374,6 +378,13 @@ impl Folder {
     /// its earlier record may hold instead.
     pub fn push(&mut self, now: Duration, mut link: Link) -> Result<Vec<(KeyHash, Record)>, Error> {
         self.former_acks.restore(&mut link.proof)?;
+        // Nothing is reserved for another gateway's batch, and only its keys must be kept.
+        if !link.tip.is_own {
+            let room = Usage { bytes: self.bytes(), ..self.usage }.room();
+            if link.batch.bytes().len() as u64 + KEY_BYTES * link.keys.len() as u64 > room {
+                link.batch = Batch::default();
+            }
+        }
         let segment_bytes = self.segment_bytes();
         self.history.as_mut().expect("a history begins before its links").push(
             now,
@@ -417,6 +428,17 @@ impl Folder {
     pub fn take_writes(&mut self) -> Option<Writes> {
         let writes = self.files.queue.writes();
         (std::mem::replace(&mut self.taken_writes, writes.count) < writes.count).then_some(writes)
+    }
+
+    /// Has it count as full for as long as it lacks the room for so many `bytes` of another
+    /// gateway's keys, so that it makes that room if it can.
+    pub fn expect(&mut self, bytes: u64) {
+        self.expected_bytes = bytes;
+    }
+
+    /// Whether it has no room for those keys, or for any.
+    pub fn lacks_room(&self) -> bool {
+        self.usage.room() <= self.expected_bytes
     }
 
     /// Keeps to the budget, once all its links are committed.
@@ -531,6 +553,7 @@ impl Folder {
             is_full,
             oldest_age,
         };
+        self.usage.is_full |= self.lacks_room();
         Ok(())
     }
 

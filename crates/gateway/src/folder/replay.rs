@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tidelog_chain::{Backlog, Change, Number, Predecessors, Request, Signing};
-use tidelog_core::Envelope;
+use tidelog_core::{Envelope, Timestamp};
 
 use super::entry::{Entry, Progress};
 
@@ -26,13 +26,16 @@ pub struct Replay {
     pub progress: Progress,
     pub clock: Duration,
     pub change_count: u64,
+    taken_by: Timestamp,
     keys: BTreeMap<Number, Key>,
     signings: Vec<Signing>,
 }
 
 impl Replay {
     pub fn apply(&mut self, entry: Entry) {
-        let Entry { clock, progress, taken, changes_before, changes, signings, .. } = entry;
+        let Entry { clock, progress, taken, taken_by, changes_before, changes, signings, .. } =
+            entry;
+        self.taken_by = taken_by;
         if changes_before != self.change_count {
             self.keys.clear();
         }
@@ -68,12 +71,13 @@ impl Replay {
     }
 
     pub fn into_backlog(self) -> Backlog {
-        let Self { progress, keys, mut signings, .. } = self;
+        let Self { progress, taken_by, keys, mut signings, .. } = self;
         let Progress { first_pending, next_number, absent_before } = progress;
         let lost = (first_pending..next_number).filter(|it| !keys.contains_key(it));
         let lost = BTreeSet::from_iter(lost);
         signings.retain(|it| it.numbers.end >= first_pending);
-        let mut backlog = Backlog { absent_before, next_number, signings, ..Backlog::default() };
+        let mut backlog =
+            Backlog { taken_by, absent_before, next_number, signings, ..Backlog::default() };
         for (number, Key { envelope, is_cancelled, predecessors }) in keys {
             let request = envelope.and_then(Envelope::parse).map(Request::new);
             backlog.requests.extend(request.map(|it| (number, it)));

@@ -15,8 +15,11 @@ mod recorder;
 mod role;
 mod room;
 mod shared;
+mod yielding;
 
 use std::sync::Arc;
+
+use axum::middleware::from_fn_with_state;
 
 pub use self::access::Listen;
 pub(crate) use self::listener::Listener;
@@ -25,5 +28,7 @@ pub(crate) use self::shared::Shared;
 use crate::Refusal;
 
 pub(crate) fn routes(shared: Arc<Shared>) -> axum::Router {
-    http::routes(shared.clone()).merge(grpc::routes(shared)).fallback(async || Refusal::UnknownPath)
+    let routes = http::routes(shared.clone()).merge(grpc::routes(shared.clone()));
+    let routes = routes.fallback(async || Refusal::UnknownPath);
+    routes.layer(from_fn_with_state(shared, yielding::close_connection))
 }

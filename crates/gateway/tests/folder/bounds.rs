@@ -1,5 +1,5 @@
 //! Whatever applications do to pending keys, memory and journal stay within a small multiple of
-//! their bytes, and each key gets the outcome that its list allows.
+//! their bytes, the folder keeps to its limit, and each key gets the outcome that its list allows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -8,6 +8,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use tidelog_chain::{Number, Pending, Verdict};
+use tidelog_gateway::folder::Usage;
 use tidelog_store::MemoryDisk;
 
 use crate::fixture::*;
@@ -135,6 +136,9 @@ impl Story {
         let most = 3 * keys.map(bytes).sum::<u64>() + SLACK_BYTES;
         let (memory, journal) = (self.pending().memory_bytes() as u64, journal_bytes(&self.disk));
         assert!(memory <= most && journal <= most, "{memory} and {journal}, and not {most}");
+        let Usage { budget, overdraft, .. } = self.gateway.folder.usage();
+        let bytes = self.disk.files().values().sum::<u64>();
+        assert!(bytes <= budget + overdraft, "its folder has {bytes} bytes");
     }
 
     fn check_outcomes(&mut self) {

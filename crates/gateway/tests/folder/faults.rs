@@ -140,3 +140,17 @@ fn what_a_kill_and_then_a_failed_sync_leave_in_the_cache_is_not_taken_for_durabl
         }
     }
 }
+
+#[test]
+fn a_folder_whose_disk_others_have_filled_frees_itself_wherever_it_was_stopped() {
+    for changes in 0..60 {
+        let (disk, mut log) = used();
+        disk.cut_power_after(changes);
+        drop(Gateway::open(&disk, SMALL).and_then(|mut it| it.pay(&mut log, 3000..4000, 100)));
+        disk.power_cut();
+        disk.leave_room(0);
+        // Each try that fails halts the gateway for a moment.
+        let mut open = || Gateway::open(&disk, SMALL)?.pay(&mut log, 3000..3010, 100);
+        (0..10).find_map(|_| open().ok()).unwrap_or_else(|| panic!("{changes}: {:?}", open()));
+    }
+}

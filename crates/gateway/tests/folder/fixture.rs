@@ -404,6 +404,7 @@ impl Gateway {
         {
             self.folder.finish_merge(merge.run(&AtomicBool::new(false)))?;
         }
+        self.folder.expect(self.payer.wanted_room());
         self.folder.make_room(running, self.payer.horizon())?;
         if let Some(reach) = self.folder.reach(running) {
             self.payer.handle_folder(self.now, reach, self.folder.usage().room());

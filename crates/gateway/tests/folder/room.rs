@@ -139,9 +139,7 @@ fn a_disk_with_a_gigabyte_of_room_is_measured_without_waiting_for_the_queued_wri
     assert_eq!(folder.usage(), foreseen);
 }
 
-/// A folder that is not yet full reads the next batch, however large that is.
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_standby_on_a_small_disk_stops_reading_before_a_batch_that_has_no_room() {
     let (disk, mut log, roomy) = (memory(0), Log::new(), Limits { disk_bytes: 1 << 40, ..SMALL });
     let mut writer = Gateway::open(&memory(1), roomy).unwrap();
@@ -152,10 +150,24 @@ fn a_standby_on_a_small_disk_stops_reading_before_a_batch_that_has_no_room() {
         writer.pay(&mut log, keys..keys + 1000, 1).unwrap();
         writer.pay(&mut log, keys + 1000..keys + 1001, 900_000).unwrap();
         let has_read = |it: &Gateway| it.position(keys + 1000).unwrap().is_some();
-        let read = standby.run_until(&mut log, |it| has_read(it) || it.folder.usage().is_full);
-        assert!(read.is_ok(), "known issue: {read:?}");
+        standby.run_until(&mut log, |it| has_read(it) || it.folder.usage().is_full).unwrap();
         keys += 1001;
     }
+    assert!(keys > 25_000, "it is full after {keys} keys");
+}
+
+#[test]
+fn a_standby_that_has_no_room_for_the_keys_of_a_batch_reads_on_once_older_ones_have_expired() {
+    let (disk, mut log) = (memory(0), Log::new());
+    disk.leave_room(SMALL.disk_bytes);
+    let roomy = Limits { disk_bytes: 1 << 40, ..SMALL };
+    let mut standby = Gateway::open(&disk, roomy).unwrap();
+    standby.pay(&mut log, 0..25_000, 1).unwrap();
+    log.repeat(100_000..120_000, true);
+    standby.run_until(&mut log, |it| it.folder.usage().is_full).unwrap();
+    assert_eq!(standby.position(100_000).unwrap(), None);
+    standby.wait(&mut log, HOUR + HOUR / 10).unwrap();
+    standby.pay(&mut log, 119_999..120_001, 1).unwrap();
 }
 
 #[test]

@@ -22,6 +22,8 @@ use super::storage::wait_until_retrieved;
 pub const PAGE_BLOCKS: u64 = 256;
 /// An unjoined page ends with the batch that takes its batches past this size, since the topic may fill them.
 const UNJOINED_BYTES: usize = 16 << 20;
+/// Each of its parts ends likewise at this size. A reader can join and verify a part by itself.
+const PART_BYTES: usize = 1 << 20;
 
 /// The attestations of 1 to `limit` blocks, from the one that holds `from`, and the epoch in which they are signed.
 pub async fn attestations(
@@ -87,7 +89,18 @@ impl ProvenBlocks {
         &mut self,
         services: &Services,
         topic: Bytes,
+        found: (Range<Slot>, Vec<TopicProof>),
+    ) -> Result<AttestedPage, Rejection> {
+        self.page_in_parts(services, topic, found, Vec::new()).await
+    }
+
+    /// The same, where a part also begins at each of the rising `cuts`.
+    async fn page_in_parts(
+        &mut self,
+        services: &Services,
+        topic: Bytes,
         (slots, proofs): (Range<Slot>, Vec<TopicProof>),
+        cuts: Vec<Slot>,
     ) -> Result<AttestedPage, Rejection> {
         let Range { start, end } = slots;
         let touched = self.from(start).iter().filter(|it| it.first_slot < end && it.slot_count > 0);
@@ -95,13 +108,18 @@ impl ProvenBlocks {
         let mut proofs = proofs.into_iter();
         let part = move |block: Block| {
             let link = ChainLink::of(&*store.blocks().get(block.number).ok()??);
-            let first = block.first_slot.max(start);
-            let own = proofs.by_ref().take((block.end_slot().0 - first.0) as usize);
-            BlockPart::new((&link, &attested_tree(&store, &block)?), first, &topic, own)
+            let (tree, mut first) = (attested_tree(&store, &block)?, block.first_slot.max(start));
+            let inside = first.next()..block.end_slot().min(end);
+            let ends = cuts.iter().copied().filter(|it| inside.contains(it)).chain([inside.end]);
+            let part = |end: Slot| {
+                let own = proofs.by_ref().take((end.0 - first.0) as usize);
+                BlockPart::new((&link, &tree), std::mem::replace(&mut first, end), &topic, own)
+            };
+            ends.map(part).collect()
         };
-        let parts: Option<_> =
+        let parts: Option<Vec<Vec<_>>> =
             services.log.on_index(start, move |_| touched.into_iter().map(part).collect()).await?;
-        let parts = parts.ok_or_else(|| unreadable(start))?;
+        let parts = parts.ok_or_else(|| unreadable(start))?.into_iter().flatten().collect();
         let unsent = self.unsent.take().map(|acks| (self.blocks.clone(), acks));
         let (blocks, acks) = unsent.unwrap_or_default();
         Ok(AttestedPage { blocks, acks, parts })
@@ -117,8 +135,20 @@ impl ProvenBlocks {
         let (start, leaves) = (slots.start, services.log.leaves(slots, UNJOINED_BYTES).await?);
         let end = leaves.last().ok_or_else(|| unreadable(start))?.0.slot.next();
         let empty = vec![TopicProof::default(); leaves.len()];
-        let mut page =
-            tidelog_api::AttestedPage::from(self.page(services, topic, (start..end, empty)).await?);
+        let (mut cuts, mut bytes) = (Vec::new(), 0);
+        for (leaf, length) in &leaves {
+            bytes += length;
+            if bytes >= PART_BYTES {
+                cuts.push(leaf.slot.next());
+                bytes = 0;
+            }
+        }
+        let page = self.page_in_parts(services, topic, (start..end, empty), cuts).await?;
+        let mut page = tidelog_api::AttestedPage::from(page);
+        let mut lengths = leaves.iter().map(|(_, length)| *length as u64);
+        for part in &mut page.parts {
+            part.batch_bytes = lengths.by_ref().take(part.slots.len()).sum();
+        }
         for (slot, (leaf, _)) in page.parts.iter_mut().flat_map(|it| &mut it.slots).zip(leaves) {
             if let Some(contents) = leaf.contents.filter(|it| it.topics != TopicIndex::empty_root())
             {

@@ -98,7 +98,7 @@ async fn submit(State(shared): State<Arc<Shared>>, request: Request) -> Result<R
     if services.submissions.is_closed() {
         return Err(Rejection::away().into());
     }
-    let requests = permit.messages(request.into_body());
+    let requests = request.into_body();
     let (answers, mut receiver) = mpsc::channel(ANSWERS);
     let session = Session { shared, services, permit, answers };
     tokio::spawn(async move {

@@ -5,11 +5,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use axum::body::Body;
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::{self, FuturesUnordered};
+use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use tidelog_api::submit_response::Outcome;
 use tidelog_api::{
@@ -17,7 +19,7 @@ use tidelog_api::{
     SavedPages, SubmitRequest, SubmitResponse,
 };
 use tidelog_core::{Digest, Quota};
-use tidelog_listener::{Messages, grpc};
+use tidelog_listener::grpc;
 use tokio::sync::mpsc;
 use tokio::time::{MissedTickBehavior, interval};
 
@@ -50,7 +52,14 @@ pub struct Session {
 
 impl Session {
     /// Serves until the client has sent its last request and all are answered.
-    pub async fn serve(&self, requests: Messages) -> Result<(), Rejection> {
+    pub async fn serve(&self, body: Body) -> Result<(), Rejection> {
+        let received = Arc::new(AtomicU64::new(0));
+        let total = received.clone();
+        let count = move |bytes: &Bytes| _ = total.fetch_add(bytes.len() as u64, Relaxed);
+        let requests =
+            self.permit.messages(Body::from_stream(body.into_data_stream().inspect_ok(count)));
+        // What had arrived at the last window, unless a request has been completed since.
+        let mut reported = None;
         // As a stream, a message that is half read survives being interrupted by a notice.
         let mut requests = pin!(stream::try_unfold(requests, async |mut requests| {
             Ok::<_, Rejection>(requests.next(MAX_REQUEST_BYTES).await?.map(|it| (it, requests)))
@@ -74,9 +83,16 @@ impl Session {
                 Ok(()) = windows.changed(), if mailbox.is_some() => {
                     let window = *windows.borrow_and_update();
                     self.send(Outcome::Window(self.permit.narrow(window))).await;
+                    let bytes = received.load(Relaxed);
+                    if reported.replace(bytes).is_some_and(|it| it < bytes) {
+                        self.send(Outcome::Received(bytes)).await;
+                    }
                 }
                 request = requests.next(), if mailbox.is_some() => match (request, &mailbox) {
-                    (Some(message), Some(mailbox)) => self.admit(mailbox, message?, &mut wish).await?,
+                    (Some(message), Some(mailbox)) => {
+                        reported = None;
+                        self.admit(mailbox, message?, &mut wish).await?;
+                    }
                     _ => mailbox = None,
                 },
                 Some(notice) = notices.recv() => match notice {

@@ -95,6 +95,7 @@ impl World {
         read_view_keys(&it.config);
         let pending = it.machine.pending();
         let backlog = Backlog {
+            taken_by: pending.taken_by(),
             signings: it.signings.clone(),
             next_number: pending.next_number(),
             lists: pending.lists().clone(),

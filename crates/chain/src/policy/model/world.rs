@@ -193,7 +193,7 @@ impl World {
     fn hear(&mut self, (firm, call, event): (usize, CallId, CarryEvent)) {
         let it = &mut self.firms[firm];
         it.wakes_at = self.now;
-        let is_open = it.carriers.hear(self.now, Timestamp::NONE, &mut it.network, call, &event);
+        let is_open = it.carriers.hear(self.now, &mut it.network, call, &event);
         if let (Some(_), CarryEvent::Ordered(batch, proof)) = (is_open, event)
             && proof.before.is_some()
         {

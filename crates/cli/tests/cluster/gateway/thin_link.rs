@@ -24,7 +24,12 @@ const TEN_MBPS: u32 = 1_250_000;
 
 /// The URL of a thin link to validator 0.
 async fn link(cluster: &Cluster, bytes_per_s: u32) -> String {
-    let (listener, far) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.client_port(0));
+    link_to(cluster.client_port(0), bytes_per_s).await
+}
+
+/// The same to any port.
+async fn link_to(far: u16, bytes_per_s: u32) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());
     tokio::spawn(async move {
         while let Ok((near, _)) = listener.accept().await {
@@ -63,6 +68,19 @@ async fn a_slow_upload_is_saved() {
     let cluster = Cluster::running(4);
     let (_gateway, app) = start(&cluster, &["--via", &link(&cluster, TRICKLE).await]);
     proven(&committee(&cluster), &app.pay("large", "", &"1".repeat(900_000)).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submit_outlasts_its_timeout_while_its_payment_or_its_receipt_is_moving() {
+    let cluster = Cluster::running(4);
+    let (_gateway, app) = start(&cluster, &[]);
+    app.pay("first", "", "data").await;
+    // Each way takes over half a minute.
+    let url = link_to(cluster.spare_port(), 30_000).await;
+    std::fs::write(cluster.path("large"), vec![1; 950_000]).unwrap();
+    let args =
+        ["submit", "--file=large", "--key=large", "--json", "--timeout=30", "--gateway", &url];
+    tokio::task::block_in_place(|| cluster.ok(&args));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -48,7 +48,7 @@ impl Submitter {
                         (it.log.map(|it| (it.slot, it.acks)).unwrap(), it.placements)
                     }
                     Outcome::Refused(why) => panic!("{why:?}"),
-                    Outcome::Accepted(_) | Outcome::Window(_) => continue,
+                    Outcome::Accepted(_) | Outcome::Window(_) | Outcome::Received(_) => continue,
                 };
             return (
                 Position { slot: tidelog_core::Slot(slot), index: places[0].index },
