@@ -59,10 +59,6 @@ const SEARCH_TIME: Duration = Duration::from_secs(10);
 /// slot that every language's JSON can hold.
 const BEYOND_THE_LOG: Position = Position { slot: Slot((1 << 53) - 1), index: 0 };
 
-/// A read that has waited this long for its application closes its requests. Their untaken pages would use up the
-/// gateway's room for answers at a node, which all applications share.
-pub const PAUSE_AFTER: Duration = Duration::from_millis(250);
-
 /// Where a read begins.
 #[derive(Clone, Copy)]
 pub enum Start {

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,8 +13,7 @@ use tidelog_listener::{Budget, Charge};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Refusal;
-use crate::budget::{Outlet, Turn, Upstream};
-use crate::reads::PAUSE_AFTER;
+use crate::budget::{Outlet, Turn, Upstream, wait_or_pause};
 
 /// A statement is sent in parts of at most this size. One that fits in a single part is sent whole
 /// or not at all.
@@ -99,13 +97,11 @@ impl Statement {
     }
 
     async fn wait_for_application<T>(&mut self, wait: impl Future<Output = T>) -> T {
-        let mut wait = pin!(wait);
-        if let Ok(outcome) = timeout(PAUSE_AFTER, &mut wait).await {
-            return outcome;
-        }
-        self.writer.pause();
-        self.turn.give_back();
-        wait.await
+        let pause = || {
+            self.writer.pause();
+            self.turn.give_back();
+        };
+        wait_or_pause(wait, pause).await
     }
 
     /// Whole lines of at least [`PART_BYTES`], or all that come in [`PART_TIME`] or are left.

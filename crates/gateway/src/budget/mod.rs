@@ -26,7 +26,7 @@ use tidelog_listener::Charge;
 use tokio::sync::mpsc;
 
 pub use self::cache::Cache;
-pub use self::outlet::Outlet;
+pub use self::outlet::{Outlet, wait_or_pause};
 pub use self::pool::{Pool, Share};
 pub use self::turn::{TURN_WAIT, Turn};
 pub use self::upstream::Upstream;

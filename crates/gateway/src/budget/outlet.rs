@@ -2,13 +2,31 @@
 //!
 //! A stream is not polled while its application is slow, so only a task can notice that.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tidelog_listener::Charge;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use crate::Refusal;
+
+/// A read that has waited this long for its application closes its requests. Their untaken pages
+/// would use up the gateway's room for answers at a node, which all applications share.
+const PAUSE_AFTER: Duration = Duration::from_millis(250);
+
+/// The outcome of `wait`, which depends on an application. If that is slow, `pause` is called.
+pub async fn wait_or_pause<T>(wait: impl Future<Output = T>, pause: impl FnOnce()) -> T {
+    let mut wait = pin!(wait);
+    if let Ok(outcome) = timeout(PAUSE_AFTER, &mut wait).await {
+        return outcome;
+    }
+    pause();
+    wait.await
+}
 
 /// It holds one part at a time.
 pub struct Outlet(mpsc::Sender<Result<(Bytes, Charge), Refusal>>);

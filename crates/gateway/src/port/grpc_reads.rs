@@ -1,7 +1,6 @@
 //! The gRPC method `Read`, which streams pages of the log.
 
 use std::collections::VecDeque;
-use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -13,13 +12,12 @@ use tidelog_client::Select;
 use tidelog_core::{Slot, Timestamp};
 use tidelog_listener::Charge;
 use tidelog_listener::grpc::{encode, only_message, respond_encoded};
-use tokio::time::timeout;
 
 use super::failed::Failed;
 use super::listener::{Permit, require};
 use super::shared::Shared;
-use crate::budget::Outlet;
-use crate::reads::{self, Cursor, PAUSE_AFTER, Page, Start, Wanted};
+use crate::budget::{Outlet, wait_or_pause};
+use crate::reads::{self, Cursor, Page, Start, Wanted};
 use crate::rights::Right;
 use crate::{Refusal, api};
 
@@ -126,13 +124,11 @@ impl Read {
     }
 
     async fn wait_for_application<T>(&mut self, wait: impl Future<Output = T>) -> T {
-        let mut wait = pin!(wait);
-        if let Ok(outcome) = timeout(PAUSE_AFTER, &mut wait).await {
-            return outcome;
-        }
-        let prefix = self.cursor.pause();
-        self.end = self.end.or((self.has_prefix && !self.follows).then_some(prefix));
-        wait.await
+        let pause = || {
+            let prefix = self.cursor.pause();
+            self.end = self.end.or((self.has_prefix && !self.follows).then_some(prefix));
+        };
+        wait_or_pause(wait, pause).await
     }
 
     fn wants_more(&self) -> bool {

@@ -166,7 +166,9 @@ async fn a_gateway_that_convicts_the_signers_of_a_tail_tells_whoever_holds_it() 
 #[tokio::test]
 async fn a_tail_that_has_missed_some_pages_is_carried_on() {
     let request = after(&get(&serve_lie(1).await, "from=0&limit=2").await);
-    let later = get(&serve_lie(1).await, &request.replace("from=3", "from=4")).await;
+    let (log, lying) = false_slot_2();
+    let liars = client(&log, [paged(&lying), paged(&lying), silent()], Options::default()).0;
+    let later = get(&serve(&liars).await, &request.replace("from=3", "from=4")).await;
     assert_eq!(get(&serve_truth().await, &after(&later)).await.0, 409);
 }
 
