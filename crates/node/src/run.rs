@@ -43,8 +43,8 @@ use crate::{Config, Error, Hooks, clock_watch, observer, refusals, vote_only, wa
 const MAIN_BLOCKING_THREADS: usize = *Thresholds::SIZES.end() + 8;
 const PORT_THREADS: usize = 2;
 /// Threads on which the client port may wait for the disk. Readers of topics can take seven, and
-/// other readers of the archive four.
-const PORT_BLOCKING_THREADS: usize = 14;
+/// other readers of the archive eight.
+const PORT_BLOCKING_THREADS: usize = 18;
 /// Requests of the client port that may wait for the orderer.
 const CLIENT_INPUTS: usize = 256;
 /// How often a disk that cannot be read or written is tried again.
@@ -381,7 +381,9 @@ async fn regain_lost_proofs(
     board.set_warning("lost proofs", None);
     let (known, store) = (epochs.known(), store.clone());
     let compare = move || known.first_contradiction(store.blocks());
-    let Some(forged) = retry_on_disk(board, compare, is_transient).await? else { return Ok(()) };
+    // Only a block that an earlier release has moved there takes the archive.
+    let may_pass = |it: &_| is_transient(it) || matches!(it, tidelog_store::Error::Archive { .. });
+    let Some(forged) = retry_on_disk(board, compare, may_pass).await? else { return Ok(()) };
     let problem =
         format!("it was given a handover to epoch {forged} that its own blocks contradict");
     let remedy = "retired keys have leaked: delete `handovers` in the data folder, and get a member's cluster file";

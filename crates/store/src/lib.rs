@@ -26,6 +26,7 @@
 mod archive;
 mod archive_copy;
 mod archive_key;
+mod at_hand;
 mod blocks;
 mod bookmark;
 mod chunks;
@@ -86,6 +87,7 @@ mod writer;
 pub use archive::{Archive, BucketArchive, FolderArchive, NoteTrouble, packs::ArchivePlace};
 pub use archive_copy::{ArchiveCopy, Place};
 pub use archive_key::ArchiveKey;
+pub use at_hand::{AtHand, BlockSource};
 pub use blocks::Blocks;
 pub use commit::Commit;
 pub use disk::{Disk, FileId, FolderDisk};

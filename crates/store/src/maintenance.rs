@@ -61,6 +61,8 @@ impl Store {
         let unless_archive = Error::unless_of_archive;
         let has_more = match kind {
             Maintenance::StartFiles => {
+                self.packs.age_cached();
+                self.blocks.note_archived_end();
                 self.watch.step(|| self.mend_start_files());
                 self.log.note_overdue_copies();
                 self.keep_findings(&mut self.bookmark_file.lock()).ok();
@@ -98,7 +100,6 @@ impl Store {
                     blocks.grant_wishes().map(|()| false),
                     self.log.fetch_old_roots().map(|()| false),
                     blocks.move_oldest(reserve),
-                    blocks.note_archived_end().map(|()| false),
                     blocks.adopt(),
                     blocks.move_rows(reserve),
                     self.log.move_rows(reserve),

@@ -114,6 +114,7 @@ impl Store {
         store.scrub = Scrub::resume(&bookmark, store.holdings()).into();
         store.survey = Survey::resume(bookmark.round.as_ref(), store.holdings());
         store.keep_bookmark().ok();
+        store.blocks.note_archived_end();
         store.note_room();
         store.note_first_pass();
         Ok((store, found))

@@ -313,6 +313,13 @@ impl Store {
         });
     }
 
+    /// Where the slots end whose shares it has come to owe, if it [has heard](Self::owe_shares_up_to)
+    /// of `block`. It waits for no disk.
+    pub fn owed_end(&self, block: BlockNumber) -> Option<Slot> {
+        let (heard, end) = self.losses.look(|lost| lost.restoration);
+        (block <= heard).then_some(end)
+    }
+
     /// How long the whole log must grow, even if the validator only votes.
     pub fn must_retrieve_below(&self) -> Slot {
         self.log

@@ -44,7 +44,7 @@ impl Store {
             let slot = from.minus(1);
             block = block
                 .filter(|it: &Arc<FullBlock>| it.block.contains(slot))
-                .or_else(|| self.blocks().containing(slot).ok()?);
+                .or_else(|| self.blocks().containing_on_disk(slot));
             let header = block.as_ref().and_then(|it| it.header(slot));
             if header.is_some_and(|it| it.length == 0 || self.has_chunk(it)) {
                 from = slot;

@@ -7,6 +7,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A bad pack hid the loss of its second copy](second-copy-lost-unseen.md)
 - [A bucket that hung stopped a validator from serving anybody](hung-listing.md)
 - [A bucket that was kept did not serve at once, and was restored all the same](kept-bucket-restored.md)
+- [A bucket with Object Lock took no put](object-lock-took-no-put.md)
+- [A bucket without TLS needed the system's certificates](plain-bucket-needed-certificates.md)
 - [A bucket's error could show its credentials to every client](bucket-errors-echoed-credentials.md)
 - [A bucket's failures did not say what was wrong](bucket-errors-without-a-cause.md)
 - [A chunk that was stored after its block was taken for void](chunk-stored-after-its-block.md)
@@ -31,6 +33,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A mirror reported mended damage for ever](a-mirror-reported-mended-damage.md)
 - [A mirror that began late reported damage to its sound manifest](late-mirror-reported-its-manifest.md)
 - [A node that was uploading downloaded a pack again for each slot](any-put-kept-a-pack-out-of-the-cache.md)
+- [A once restored validator refused recent reads while its bucket was down](restored-validator-refused-recent-reads.md)
 - [A pack whose reads hung held up thinning, and an unreadable one a start on a full disk](thinning-behind-a-bad-pack.md)
 - [A passed `fsck` counted as failed after a power cut](passed-fsck-came-back-as-failed.md)
 - [A peer passed on a cue that was old, or incomplete](cue-heard-from-a-peer.md)
@@ -52,6 +55,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A start on a full disk archived before it had shut earlier releases out](way-back-from-a-full-disk.md)
 - [A start on a full disk deleted a segment before its manifest said so](segment-deleted-before-its-manifest.md)
 - [A start on a full disk without a reserve could not move its chunks](start-could-not-move-chunks.md)
+- [A start waited for a hung bucket once a liar had been caught](start-waited-for-a-liars-block.md)
 - [A starved validator gave up on every peer, again for each new slot](restore-gave-up-on-every-peer.md)
 - [A stop took 4 s while the bucket hung](stop-that-took-4-s.md)
 - [A validator on a full disk paged nobody](full-disk-never-paged.md)
@@ -68,6 +72,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Chunks were deleted for a release that a crash could forget](release-used-before-it-was-saved.md)
 - [Copies of unreadable own batches filled the disk](copies-of-unreadable-batches.md)
 - [Damage among spilled chunks was never restored](lost-spilled-chunks.md)
+- [Each upload listed its whole folder](each-upload-listed-its-folder.md)
 - [Forged buckets could mislead the reader of an old mended batch](forged-recodings.md)
 - [Gaps in a kept archive stopped or slowed a new disk](gaps-in-a-kept-archive.md)
 - [Garbage in a reopening still cut the blocks, the log and the chunks](garbage-in-the-other-series.md)
@@ -78,6 +83,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One damaged file in `own/` held up every submission and current read](damaged-own-batch-held-up-all.md)
 - [One unreadable batch that was long ordered stopped all submissions](unreadable-ordered-batch.md)
 - [Packs stayed passed over long after an outage, and were called damaged](passed-over-for-too-long.md)
+- [Polls of dormant accounts stopped payments while a bucket hung](dormant-accounts-stalled-payments.md)
+- [Readers of archived blocks starved each other](readers-of-old-blocks-starved-each-other.md)
 - [Reading back made a validator stop voting sooner while its bucket was down](outage-stopped-votes-sooner.md)
 - [Reads that failed now and then kept the cue away for good](pass-that-never-ends.md)
 - [Repaired damage held the alarm on, and a shard never showed any](repaired-damage-held-the-alarm.md)

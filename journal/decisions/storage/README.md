@@ -8,6 +8,7 @@ Disks, the archive, and restoring what is lost. The rules are under [storage](..
 
 - [Every voter keeps its chunk of each batch for good](ending-releases.md), so a new disk restores only its own chunks.
 - [Each store has a budget](storage-layout.md), beyond which its oldest data moves to the archive. [Blocks and indexes have a budget too](budgets-for-blocks-and-indexes.md), and no vote waits for the archive.
+- Whoever must not wait gets [a handle that cannot reach the archive](a-handle-without-the-archive.md).
 - [One catalogue](a-catalogue-for-the-archive.md) lists the archive's packs, which keep the names of their slots.
 - [Eight defaults of the S3 library](s3-defaults.md) are overridden.
 

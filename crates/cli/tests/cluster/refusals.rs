@@ -139,6 +139,26 @@ fn a_bucket_that_cannot_be_used_is_reported_at_start_and_stops_nothing_unless_it
 }
 
 #[test]
+fn a_machine_without_certificates_uses_a_plain_bucket_and_names_them_for_any_other() {
+    let cluster = Cluster::created(4);
+    let archive = format!(
+        "[archive]\nbucket = 's3://logs'\noptions = {{ endpoint = 'https://127.0.0.1:{}', \
+         allow_http = 'true', access_key_id = 'test', secret_access_key = 'test' }}",
+        cluster.spare_port()
+    );
+    cluster.edit(NODE_0[2], "[archive]", &archive);
+    fs::write(cluster.path("none.pem"), "").unwrap();
+    let mut node = cluster.command(&NODE_0);
+    node.env("SSL_CERT_FILE", cluster.path("none.pem")).env_remove("SSL_CERT_DIR");
+    let refusal = String::from_utf8(node.output().unwrap().stderr).unwrap();
+    assert!(refusal.contains("install `ca-certificates`"), "{refusal}");
+
+    cluster.edit(NODE_0[2], "endpoint = 'https", "endpoint = 'http");
+    let _node = crate::harness::Process(node.spawn().unwrap());
+    until("it tries its bucket", || cluster.detail(0).contains("`witness.wait = false`"));
+}
+
+#[test]
 fn a_bucket_is_refused_while_the_archive_is_still_in_its_folder() {
     let cluster = Cluster::created(4);
     let folder = cluster.data(0).join("archive/log/000000/000");

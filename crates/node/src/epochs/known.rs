@@ -145,9 +145,14 @@ impl Known {
 
     /// The first epoch that began with another charter in `blocks` than in the known proofs (rule H6).
     pub fn first_contradiction(&self, blocks: &Blocks) -> tidelog_store::Result<Option<u64>> {
+        let archived = blocks.archived_epoch_starts()?;
         for (handover, charter) in self.cluster.handovers().iter().zip(&self.charters[1..]) {
-            let first = blocks.get(handover.proof.block.number.next())?;
-            if first.is_some_and(|it| it.block.cut != charter.hash()) {
+            let number = handover.proof.block.number.next();
+            let first = match archived.get(&charter.terms().epoch) {
+                Some(first) => Some(*first),
+                None => blocks.get(number)?.map(|it| (number, it.block.cut)),
+            };
+            if first.is_some_and(|it| it != (number, charter.hash())) {
                 return Ok(Some(charter.terms().epoch));
             }
         }

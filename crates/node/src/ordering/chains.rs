@@ -7,7 +7,7 @@ use tidelog_core::{
     Account, BlockNumber, ChainQuery, CountedBatch, Digest, FullBlock, PayerHeader, Room, Slot,
     Verifier,
 };
-use tidelog_store::{Blocks, Store};
+use tidelog_store::{AtHand, BlockSource};
 
 /// How far back a batch that is sent again is looked for: twice as far as a gateway has batches unanswered.
 const RESENT_BATCHES: usize = 2 * Room::MOST_AHEAD as usize;
@@ -17,60 +17,59 @@ const RESENT_BATCHES: usize = 2 * Room::MOST_AHEAD as usize;
 pub struct MissingBlock;
 
 /// The batches that `query` asks for, newest first. After an error there are no more.
+///
+/// It reads no block of the batch that is `known`, which for a dormant account is in the archive.
 pub fn list_chain<'a>(
-    store: &'a Store,
+    blocks: &'a dyn BlockSource,
     cluster: &'a dyn Verifier,
     query: ChainQuery,
 ) -> impl Iterator<Item = Result<CountedBatch, MissingBlock>> + 'a {
     let is_known = move |batch: &CountedBatch| batch.after(cluster) == query.known;
-    let batches = backwards((store.blocks(), true), query.account, query.below);
+    let batches = backwards(blocks, query.account, query.below, query.known);
     batches.take_while(move |it| !it.as_ref().is_ok_and(is_known)).take(query.limit as usize)
 }
 
 /// The slot at which the batch of `header` and `digest` has counted, if it is among its account's newest.
 /// A payment waits for this, so it never waits for the archive.
 pub fn find_counted(
-    store: &Store,
+    store: &AtHand,
     cluster: &dyn Verifier,
     header: &PayerHeader,
     digest: Digest,
 ) -> Option<Slot> {
     let rank = |it: &PayerHeader| (it.part.term, it.part.context.map(|it| it.height));
-    let mut batches = backwards((store.blocks(), false), header.part.account, None)
+    let mut batches = backwards(store, header.part.account, None, Digest::ZERO)
         .take(RESENT_BATCHES)
         .map_while(Result::ok);
     let is_it = |it: &CountedBatch| it.digest(cluster) == digest;
     batches.find(|it| is_it(it) || rank(&it.header) < rank(header)).filter(is_it).map(|it| it.slot)
 }
 
-/// The blocks, and whether an old one may be waited for.
-type Source<'a> = (&'a Blocks, bool);
-
+/// The batches below that slot, back to where the chain had the hash that is `known`.
 fn backwards(
-    source: Source,
+    blocks: &dyn BlockSource,
     account: Account,
     below: Option<Slot>,
+    known: Digest,
 ) -> impl Iterator<Item = Result<CountedBatch, MissingBlock>> {
     let mut next = Some(below.unwrap_or(Slot(u64::MAX)));
     std::iter::from_fn(move || {
-        let found = newest_below(source, account, next.take()?).transpose()?;
-        next = found.ok().map(|batch| batch.slot);
+        let found = newest_below(blocks, account, next.take()?, known).transpose()?;
+        next = found.ok().filter(|batch| batch.before != known).map(|batch| batch.slot);
         Some(found)
     })
 }
 
+/// `None` also if the table of accounts shows that this batch ends with the hash that is `known`.
 fn newest_below(
-    (blocks, may_wait): Source,
+    blocks: &dyn BlockSource,
     account: Account,
     below: Slot,
+    known: Digest,
 ) -> Result<Option<CountedBatch>, MissingBlock> {
-    let Some(newest) = blocks.newest().map_err(|_| MissingBlock)? else { return Ok(None) };
+    let Some(newest) = blocks.newest_block().map_err(|_| MissingBlock)? else { return Ok(None) };
     let Some(last) = below.min(newest.block.end_slot()).0.checked_sub(1) else { return Ok(None) };
-    let containing = |slot| {
-        let found =
-            if may_wait { blocks.containing(slot) } else { blocks.containing_at_hand(slot) };
-        found.ok().flatten().ok_or(MissingBlock)
-    };
+    let containing = |slot| blocks.block_of(slot).ok().flatten().ok_or(MissingBlock);
     let full = if below > newest.block.first_slot { newest } else { containing(Slot(last))? };
     if let Some(batch) = newest_in(&full, account, below) {
         return Ok(Some(batch));
@@ -78,13 +77,12 @@ fn newest_below(
     let row = match full.accounts.get(account).copied() {
         Some(row) if row.slot < below => Some(row),
         Some(_) if full.block.number > BlockNumber(1) => {
-            let number = full.block.number.minus(1);
-            let parent = if may_wait { blocks.get(number) } else { blocks.at_hand(number) };
+            let parent = blocks.block(full.block.number.minus(1));
             parent.ok().flatten().ok_or(MissingBlock)?.accounts.get(account).copied()
         }
         _ => None,
     };
-    let Some(row) = row else { return Ok(None) };
+    let Some(row) = row.filter(|it| it.chain != known) else { return Ok(None) };
     newest_in(&*containing(row.slot)?, account, below).map(Some).ok_or(MissingBlock)
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidelog_core::{Epoch, FullBlock, Keychain, NodeId};
 use tidelog_protocol::{Feed, Follower, Ordering, Setup, Unreadable};
-use tidelog_store::Store;
+use tidelog_store::{AtHand, Store};
 
 use super::stored::{Stored, unreadable};
 
@@ -19,7 +19,7 @@ pub fn feed(
         orderer,
         epoch,
         setup.signer.clone(),
-        Box::new(Stored(store.clone())),
+        Box::new(Stored(AtHand::of(store))),
         setup.seed,
     ))
 }
@@ -33,5 +33,8 @@ pub fn follow(
     me: NodeId,
 ) -> Result<(Follower, Option<Arc<FullBlock>>), Unreadable> {
     let newest = store.blocks().newest().map_err(unreadable)?;
-    Ok((Follower::new(keys, epoch, me, Box::new(Stored(store.clone())), newest.clone()), newest))
+    Ok((
+        Follower::new(keys, epoch, me, Box::new(Stored(AtHand::of(store))), newest.clone()),
+        newest,
+    ))
 }

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Header, Quota, Room, Thresholds};
 use tidelog_protocol::wire::last_counter;
 use tidelog_protocol::{Orderer, Setup, Storage, Unreadable, Write};
-use tidelog_store::{Archive, Commit, Disk, FolderArchive, Found, Result, Settings, Store};
+use tidelog_store::{
+    Archive, AtHand, BlockSource, Commit, Disk, FolderArchive, Found, Result, Settings, Store,
+};
 
 /// Writes the genesis record of a validator that has never signed anything (rule K2). Never call it
 /// to replace a lost disk.
@@ -54,7 +56,10 @@ pub fn open(
         Found::Empty | Found::Damaged => Default::default(),
     };
     let newest = store.blocks().newest().map_err(unreadable)?;
-    Ok((Orderer::new(setup, now, records.into_values(), Box::new(Stored(store.clone())))?, newest))
+    Ok((
+        Orderer::new(setup, now, records.into_values(), Box::new(Stored(AtHand::of(store))))?,
+        newest,
+    ))
 }
 
 /// Adds one of a step's writes to `commit`.
@@ -73,15 +78,15 @@ pub fn stage(commit: &mut Commit, write: Write) {
     }
 }
 
-pub(super) struct Stored(pub Arc<Store>);
+pub(super) struct Stored(pub AtHand);
 
 impl Storage for Stored {
     fn block(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>, Unreadable> {
-        self.0.blocks().at_hand(number).map_err(unreadable)
+        self.0.block(number).map_err(unreadable)
     }
 
     fn lost_blocks(&self) -> Vec<BlockNumber> {
-        self.0.blocks().lost_decisions()
+        self.0.lost_decisions()
     }
 
     fn own_batch(&self, root: &Digest) -> Result<Option<Bytes>, Unreadable> {

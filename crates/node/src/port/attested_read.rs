@@ -17,6 +17,7 @@ use super::permit::Permit;
 use super::rejection::Rejection;
 use super::shared::Services;
 use super::storage::wait_until_retrieved;
+use crate::reading::LogStores;
 
 /// The most attestations in one page.
 pub const PAGE_BLOCKS: u64 = 256;
@@ -34,13 +35,14 @@ pub async fn attestations(
     wait_until_retrieved(&services.log, from).await?;
     let first = services.order.block(from).await?;
     let retrieved = wait_until_retrieved(&services.log, first.end_slot().minus(1)).await?;
-    let (store, (epoch, attester)) = (services.order.store.clone(), services.epochs.attester()?);
-    let work = move |_: &_| {
+    let (epoch, attester) = services.epochs.attester()?;
+    let work = move |stores: &LogStores| {
+        let store = stores.store();
         let next = |block: &Block| Some(store.blocks().get(block.number.next()).ok()??.block);
         let blocks = std::iter::successors(Some(first), next)
             .take_while(|block| block.first_slot < retrieved && block.end_slot() <= retrieved)
             .filter(|block| block.slot_count > 0);
-        let attest = |block| Some(attester.attest(&block, attested_tree(&store, &block)?.root()));
+        let attest = |block| Some(attester.attest(&block, attested_tree(store, &block)?.root()));
         Vec::from_iter(blocks.take(limit.min(PAGE_BLOCKS) as usize).map_while(attest))
     };
     Some((services.log.on_index(from, work).await?, epoch))
@@ -104,11 +106,11 @@ impl ProvenBlocks {
     ) -> Result<AttestedPage, Rejection> {
         let Range { start, end } = slots;
         let touched = self.from(start).iter().filter(|it| it.first_slot < end && it.slot_count > 0);
-        let (touched, store) = (Vec::from_iter(touched.copied()), services.order.store.clone());
+        let touched = Vec::from_iter(touched.copied());
         let mut proofs = proofs.into_iter();
-        let part = move |block: Block| {
+        let mut part = move |store: &Store, block: Block| {
             let link = ChainLink::of(&*store.blocks().get(block.number).ok()??);
-            let (tree, mut first) = (attested_tree(&store, &block)?, block.first_slot.max(start));
+            let (tree, mut first) = (attested_tree(store, &block)?, block.first_slot.max(start));
             let inside = first.next()..block.end_slot().min(end);
             let ends = cuts.iter().copied().filter(|it| inside.contains(it)).chain([inside.end]);
             let part = |end: Slot| {
@@ -117,8 +119,10 @@ impl ProvenBlocks {
             };
             ends.map(part).collect()
         };
-        let parts: Option<Vec<Vec<_>>> =
-            services.log.on_index(start, move |_| touched.into_iter().map(part).collect()).await?;
+        let read = move |it: &LogStores| {
+            touched.into_iter().map(|block| part(it.store(), block)).collect()
+        };
+        let parts: Option<Vec<Vec<_>>> = services.log.on_index(start, read).await?;
         let parts = parts.ok_or_else(|| unreadable(start))?.into_iter().flatten().collect();
         let unsent = self.unsent.take().map(|acks| (self.blocks.clone(), acks));
         let (blocks, acks) = unsent.unwrap_or_default();

@@ -9,7 +9,7 @@ use clru::{CLruCache, WeightScale};
 use parking_lot::Mutex;
 use tidelog_core::merkle::Tree;
 use tidelog_core::{Batch, Digest, OrderProof, Pages};
-use tidelog_store::Store;
+use tidelog_store::AtHand;
 
 use super::rejection::Rejection;
 use super::storage::off_runtime;
@@ -47,12 +47,12 @@ impl WeightScale<Digest, Arc<CachedBatch>> for ByMemory {
 pub struct BatchCache {
     /// Read with `peek`, so that the oldest batch is the first to go.
     newest: Mutex<CLruCache<Digest, Arc<CachedBatch>, RandomState, ByMemory>>,
-    store: Arc<Store>,
+    store: AtHand,
     log: Reader,
 }
 
 impl BatchCache {
-    pub fn new(store: Arc<Store>, log: Reader) -> Self {
+    pub fn new(store: AtHand, log: Reader) -> Self {
         Self { newest: Mutex::new(CLruCache::with_scale(BYTES, ByMemory)), store, log }
     }
 

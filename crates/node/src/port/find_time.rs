@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tidelog_api::{FoundTime, TimeRequest};
 use tidelog_core::{BlockNumber, Slot, TimeProof, Timestamp};
-use tidelog_store::Store;
+use tidelog_store::{BlockSource, Store};
 use tokio::time::timeout;
 
 use super::head::head;
@@ -41,7 +41,7 @@ async fn prove(
 ) -> Result<Option<TimeProof>, Rejection> {
     let store = services.order.store.clone();
     let is_recent = move || {
-        let oldest = store.blocks().containing_at_hand(store.blocks().archived_below());
+        let oldest = store.block_of(store.archived_below());
         oldest.is_ok_and(|it| it.is_some_and(|it| it.block.time() < Some(time)))
     };
     let from = if off_runtime(is_recent).await? { Slot(u64::MAX) } else { Slot(0) };

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use tidelog_api::{Accounts, BarrierProof};
 use tidelog_core::Slot;
+use tidelog_store::BlockSource;
 use tokio::time::timeout;
 
 use super::permit::Permit;
@@ -48,7 +49,7 @@ pub async fn prove(
 /// The table of accounts after the block that holds `slot`.
 pub async fn accounts(services: &Services, slot: Slot) -> Result<Accounts, Rejection> {
     let store = services.order.store.clone();
-    let block = off_runtime(move || store.blocks().containing(slot)).await?;
+    let block = off_runtime(move || store.block_of(slot)).await?;
     let missing =
         || Rejection::Unavailable("this validator cannot read that block just now".into());
     Ok((&block.ok().flatten().ok_or_else(missing)?.accounts).into())

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidelog_core::{Ack, Block, BlockNumber, ChainLink, ChainProof, FullBlock, OrderProof, Slot};
-use tidelog_store::Store;
+use tidelog_store::{AtHand, BlockSource};
 
 use super::order_acks::OrderAcks;
 use super::permit::Permit;
@@ -49,7 +49,7 @@ impl Span {
 }
 
 pub struct OrderProofs {
-    pub store: Arc<Store>,
+    pub store: AtHand,
     pub acks: Arc<OrderAcks>,
     pub log: Reader,
 }
@@ -57,7 +57,7 @@ pub struct OrderProofs {
 impl OrderProofs {
     /// The proof of the header at one ordered slot.
     pub async fn slot(&self, slot: Slot, permit: &Permit) -> Result<OrderProof, Rejection> {
-        let (full, newest) = self.find(slot, move |store| block_of(store, slot)).await?;
+        let (full, newest) = self.holding(slot).await?;
         let acks = self.acks.on(&full.block, newest, permit).await?;
         full.prove(slot, acks).ok_or_else(Rejection::away)
     }
@@ -68,7 +68,7 @@ impl OrderProofs {
         slot: Slot,
         permit: &Permit,
     ) -> Result<OrderProof, Rejection> {
-        let (full, newest) = self.find(slot, move |store| block_of(store, slot)).await?;
+        let (full, newest) = self.holding(slot).await?;
         let is_spared = self.acks.are_scarce(&full.block, newest);
         let acks =
             if is_spared { Vec::new() } else { self.acks.on(&full.block, newest, permit).await? };
@@ -81,21 +81,18 @@ impl OrderProofs {
         slot: Slot,
         permit: &Permit,
     ) -> Result<(Vec<Block>, Vec<Ack>), Rejection> {
-        let (blocks, newest) = self.find(slot, move |store| descendants(store, slot)).await?;
+        let (blocks, newest) = self.onward(slot, move |it| descendants(it, slot)).await?;
         let acks = self.acks.on(&blocks[blocks.len() - 1], newest, permit).await?;
         Ok((blocks, acks))
     }
 
     /// Chooses the next chain of a read, and waits for its acks.
     pub async fn span(&self, wanted: Wanted, permit: &Permit) -> Result<Span, Rejection> {
-        let (first, last, newest) =
-            self.find(wanted.from, move |store| plan(store, wanted)).await?;
-        Ok(Span {
-            from: wanted.from,
-            first,
-            last,
-            acks: self.acks.on(&last, newest, permit).await?,
-        })
+        let from = wanted.from;
+        let ((first, last), newest) = self.onward(from, move |it| plan(it, wanted)).await?;
+        self.store.keep_at_hand(&last);
+        let last = last.block;
+        Ok(Span { from, first, last, acks: self.acks.on(&last, newest, permit).await? })
     }
 
     pub async fn chain(&self, span: Span) -> Result<ChainProof, Rejection> {
@@ -109,10 +106,17 @@ impl OrderProofs {
         span: Span,
         part: fn(&FullBlock) -> T,
     ) -> Result<(Vec<T>, Vec<Ack>), Rejection> {
-        let (store, Span { from, first, last, acks }) = (self.store.clone(), span);
-        let part = move |number| block(&store, BlockNumber(number)).map(|it| part(&it));
-        let parts: Option<_> =
-            self.log.on_index(from, move |_| (first.0..=last.number.0).map(part).collect()).await?;
+        let Span { from, first, last, acks } = span;
+        let read = move |blocks: &dyn BlockSource| {
+            (first.0..=last.number.0)
+                .map(|it| Some(part(&*block(blocks, BlockNumber(it))?)))
+                .collect()
+        };
+        let mut parts: Option<_> = self.log.on_blocks(self.is_old(from), read).await?;
+        if parts.is_none() && self.is_old(from) {
+            // They may have moved to the archive just now.
+            parts = self.log.on_blocks(true, read).await?;
+        }
         let lost = || Rejection::Unavailable("a block cannot be read here just now".into());
         Ok((parts.ok_or_else(lost)?, acks))
     }
@@ -120,9 +124,8 @@ impl OrderProofs {
     /// Refuses a slot whose block this mirror lacks and will never fetch, since its log begins later (rule U3).
     pub async fn require_kept(&self, slot: Slot) -> Result<(), Rejection> {
         let first = self.store.first_slot();
-        if slot < first
-            && self.find(slot, move |store| Some(block_of(store, slot).is_none())).await?
-        {
+        let lacks = move |blocks: &dyn BlockSource| block_of(blocks, slot).is_none();
+        if slot < first && self.log.on_blocks(self.is_old(slot), lacks).await? {
             return Err(Rejection::BeforeFirstSlot(first));
         }
         Ok(())
@@ -130,16 +133,39 @@ impl OrderProofs {
 
     /// The block of an ordered slot.
     pub async fn block(&self, slot: Slot) -> Result<Block, Rejection> {
-        self.find(slot, move |store| Some(block_of(store, slot)?.0.block)).await
+        Ok(self.holding(slot).await?.0.block)
+    }
+
+    /// The same with its headers, and the number of the newest. It stays at hand for the orderer,
+    /// which is to sign it, and for a client that runs out of time and asks again.
+    async fn holding(&self, slot: Slot) -> Result<(Arc<FullBlock>, BlockNumber), Rejection> {
+        let store = self.store.clone();
+        let look =
+            move |it: &dyn BlockSource| block_of(it, slot).inspect(|it| store.keep_at_hand(it));
+        self.find(|| self.store.is_far(slot), look).await
+    }
+
+    /// What `look` finds in the blocks from that of `slot` on, and the number of the newest.
+    async fn onward<T: Send + 'static>(
+        &self,
+        slot: Slot,
+        look: impl Fn(&dyn BlockSource) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<(T, BlockNumber), Rejection> {
+        self.find(|| self.is_old(slot), look).await
+    }
+
+    fn is_old(&self, slot: Slot) -> bool {
+        slot < self.store.archived_below()
     }
 
     async fn find<T: Send + 'static>(
         &self,
-        slot: Slot,
-        look: impl Fn(&Store) -> Option<T> + Copy + Send + 'static,
-    ) -> Result<T, Rejection> {
+        is_far: impl Fn() -> bool,
+        look: impl Fn(&dyn BlockSource) -> Option<T> + Clone + Send + 'static,
+    ) -> Result<(T, BlockNumber), Rejection> {
         loop {
-            match self.log.on_index(slot, move |stores| look(stores.store())).await? {
+            let found = self.log.on_blocks(is_far(), look.clone()).await?;
+            match found.zip(self.store.newest_number()) {
                 Some(found) => return Ok(found),
                 None => tokio::time::sleep(LOOK_AGAIN).await,
             }
@@ -147,45 +173,51 @@ impl OrderProofs {
     }
 }
 
-fn block(store: &Store, number: BlockNumber) -> Option<Arc<FullBlock>> {
-    store.blocks().get(number).ok()?
+fn block(blocks: &dyn BlockSource, number: BlockNumber) -> Option<Arc<FullBlock>> {
+    blocks.block(number).ok()?
 }
 
-/// The block that holds `slot`, and the number of the newest.
-fn block_of(store: &Store, slot: Slot) -> Option<(Arc<FullBlock>, BlockNumber)> {
-    Some((store.blocks().containing(slot).ok()??, store.blocks().newest_number()?))
+fn block_of(blocks: &dyn BlockSource, slot: Slot) -> Option<Arc<FullBlock>> {
+    blocks.block_of(slot).ok()?
 }
 
-/// The block of `slot` and those after it, of which the last has a slot, and the number of the newest.
-fn descendants(store: &Store, slot: Slot) -> Option<(Vec<Block>, BlockNumber)> {
-    let (first, newest) = block_of(store, slot)?;
-    let blocks = std::iter::successors(Some(first), |full| block(store, full.block.number.next()));
-    let mut blocks = Vec::from_iter(blocks.take(CHAIN_BLOCKS).map(|full| full.block));
+/// The `first` block and those after it, as many as one chain may have.
+fn following(
+    blocks: &dyn BlockSource,
+    first: Arc<FullBlock>,
+) -> impl Iterator<Item = Arc<FullBlock>> {
+    std::iter::successors(Some(first), |it| block(blocks, it.block.number.next()))
+        .take(CHAIN_BLOCKS)
+}
+
+/// The block of `slot` and those after it, of which the last has a slot.
+fn descendants(source: &dyn BlockSource, slot: Slot) -> Option<Vec<Block>> {
+    let mut blocks = Vec::from_iter(following(source, block_of(source, slot)?).map(|it| it.block));
     blocks.truncate(blocks.iter().rposition(|it| it.slot_count > 0)? + 1);
-    Some((blocks, newest))
+    Some(blocks)
 }
 
-/// The first block of the next chain, its last, which has a slot, and the number of the newest.
-fn plan(store: &Store, wanted: Wanted) -> Option<(BlockNumber, Block, BlockNumber)> {
-    let (first, newest) = block_of(store, wanted.from)?;
-    let number = first.block.number;
-    let (mut last, mut transactions) = (first.block, 0);
-    let blocks = std::iter::successors(Some(first), |full| block(store, full.block.number.next()));
-    for full in blocks.take(CHAIN_BLOCKS) {
+/// The first block of the next chain, and its last, which has a slot.
+fn plan(blocks: &dyn BlockSource, wanted: Wanted) -> Option<(BlockNumber, Arc<FullBlock>)> {
+    let first = block_of(blocks, wanted.from)?;
+    let (number, newest) = (first.block.number, blocks.newest_block().ok()??.block.number);
+    let (mut last, mut transactions) = (first.clone(), 0);
+    for full in following(blocks, first) {
         let unread = full.slots().filter(|(slot, _)| *slot >= wanted.from);
         transactions += unread.map(|(_, header)| u64::from(header.count)).sum::<u64>();
-        if full.block.slot_count > 0 {
-            last = full.block;
-        }
         // A follower of a validator that lags is sent the order ahead of the download, where the
         // acks are at hand. Otherwise every block would have to be asked about.
         let ahead = wanted.follow && full.block.number.plus(SETTLED_BLOCKS) < newest;
+        if full.block.slot_count > 0 {
+            last = full;
+        }
+        let end = last.block.end_slot();
         if transactions >= wanted.transactions
-            || last.end_slot() >= wanted.from.plus(CHAIN_SLOTS)
-            || (last.end_slot() >= wanted.until && !ahead)
+            || end >= wanted.from.plus(CHAIN_SLOTS)
+            || (end >= wanted.until && !ahead)
         {
             break;
         }
     }
-    Some((number, last, newest))
+    Some((number, last))
 }

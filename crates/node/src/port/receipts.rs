@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use tidelog_api::ReceiptKind;
 use tidelog_core::{Batch, CheckpointProof, Digest, PageProof, Pages};
-use tidelog_store::Store;
+use tidelog_store::AtHand;
 
 use super::Right;
 use super::batch_cache::BatchCache;
@@ -41,7 +41,7 @@ pub struct Receipts {
 }
 
 impl Receipts {
-    pub fn new(store: Arc<Store>, log: Reader) -> Self {
+    pub fn new(store: AtHand, log: Reader) -> Self {
         Self { batch_cache: BatchCache::new(store, log.clone()), log }
     }
 

@@ -35,7 +35,7 @@ use tidelog_core::{Ack, Attestation, Batch, Block, Digest, Epoch, Keychain, Slot
 use tidelog_daemon::DiskWatch;
 use tidelog_listener::Listener;
 use tidelog_protocol::{Event, Input};
-use tidelog_store::Store;
+use tidelog_store::{AtHand, Store};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
@@ -209,9 +209,9 @@ impl Port {
         on_each_epoch(epoch, inputs.clone(), move |epoch| {
             reader.forget_checkpoints_before(epoch.number());
         });
-        let receipts = Arc::new(Receipts::new(store.clone(), log.clone()));
+        let receipts = Arc::new(Receipts::new(AtHand::of(&store), log.clone()));
         let acks = Arc::new(OrderAcks::new(inputs.clone(), epochs.clone()));
-        let order = OrderProofs { store: store.clone(), acks: acks.clone(), log: log.clone() };
+        let order = OrderProofs { store: AtHand::of(&store), acks: acks.clone(), log: log.clone() };
         let streams = Arc::new(Streams::new(inputs.clone()));
         let (for_submissions, its_events) = mpsc::unbounded_channel();
         tokio::spawn(events::route(events, acks, streams.clone(), for_submissions));

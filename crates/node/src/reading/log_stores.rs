@@ -20,7 +20,7 @@ use tidelog_protocol::wire::retrieval::{
     Answer, BatchName, Form, Holding, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
-use tidelog_store::{Accused, Held, Judged, LogEntry, Store};
+use tidelog_store::{Accused, AtHand, BlockSource, Error, Held, Judged, LogEntry, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
 use super::entries::{entry_of, log_entry};
@@ -33,6 +33,7 @@ const REPAIR_OVERSHOOT: u64 = 32 << 20;
 #[derive(Clone)]
 pub struct LogStores {
     store: Arc<Store>,
+    at_hand: AtHand,
     me: Peer,
     /// Whether the last write failed. Retrieval repeats it until it works, but one warning will do.
     failing: Arc<AtomicBool>,
@@ -47,7 +48,7 @@ impl LogStores {
     pub fn new(store: Arc<Store>) -> Self {
         let me = store.me();
         let (failing, failed_append, restore_to) = Default::default();
-        Self { store, me, failing, failed_append, restore_to }
+        Self { at_hand: AtHand::of(&store), store, me, failing, failed_append, restore_to }
     }
 
     /// The same stores, for a validator that does or does not leave the log to others (rule S8).
@@ -64,7 +65,9 @@ impl LogStores {
 
     /// Takes note of how far ordering says that a loss of chunks reaches.
     pub fn note_summary(&self, summary: &Summary) {
-        *self.restore_to.lock() = summary.restore_to;
+        // While the block that ended an old restoration is not at hand, ordering names the newest.
+        let listed = summary.restore_block.and_then(|block| self.store.owed_end(block));
+        *self.restore_to.lock() = summary.restore_to.min(listed.unwrap_or(Slot(u64::MAX)));
         // Until it votes, it may yet find that its disk is an old one.
         if let (VotingState::Voting, Some(block)) = (summary.state, summary.restore_block) {
             self.store.owe_shares_up_to(block, summary.restore_to);
@@ -108,6 +111,11 @@ impl LogStores {
         &self.store
     }
 
+    /// The same without the archive.
+    pub fn at_hand(&self) -> &AtHand {
+        &self.at_hand
+    }
+
     /// Whether `task` is a peer's request that is likely to wait for the archive.
     pub(super) fn waits_for_archive(&self, task: &Task) -> bool {
         let (form, slots) = match task {
@@ -117,14 +125,17 @@ impl LogStores {
                 _,
                 Question::Blocks { first: number, .. } | Question::BlockHash(number),
             ) => {
-                return self.store.blocks().at_hand(*number).is_err();
+                return self.store.blocks().may_be_archived(*number);
             }
             Task::Serve(_, Question::Leaf { slot, .. }) => {
                 return *slot < self.store.log().indexed_from();
             }
             _ => return false,
         };
-        slots.iter().any(|slot| match self.store.blocks().containing_at_hand(*slot) {
+        if slots.iter().any(|slot| *slot < self.at_hand.archived_below()) {
+            return true;
+        }
+        slots.iter().any(|slot| match self.at_hand.block_of(*slot) {
             Ok(block) => match block.as_ref().and_then(|it| it.header(*slot)) {
                 Some(header) => waits_for_archive(&self.store, *form, *slot, header),
                 None => self.store.may_have_inherited(*slot),
@@ -416,9 +427,13 @@ impl LogStores {
         })
     }
 
-    fn keep_evidence(&self, evidence: &Evidence) -> tidelog_store::Result<()> {
+    fn keep_evidence(
+        &self,
+        blocks: &dyn BlockSource,
+        evidence: &Evidence,
+    ) -> tidelog_store::Result<()> {
         let (seat, slot) = (evidence.header.lane, evidence.slot);
-        let Some(block) = self.store.blocks().containing(slot)? else { return Ok(()) };
+        let Some(block) = blocks.block_of(slot)? else { return Ok(()) };
         let epoch = block.epoch();
         if self.store.keep_evidence(Accused { seat, epoch }, &codec::encode(evidence))? {
             tracing::warn!(validator = %seat, epoch, %slot, "a validator dispersed chunks that are no encoding of a batch; the proof is kept");
@@ -428,12 +443,13 @@ impl LogStores {
 
     /// Files each proof under the epoch of its slot. 0.3.0 gave them all the names that now stand for epoch 0. One that
     /// cannot be read accuses no later holder of its seat, and is tried again at the next start.
-    pub(super) fn refile_evidence(&self) {
+    ///
+    /// Fails if `blocks` cannot give the block of one.
+    pub(super) fn refile_evidence(&self, blocks: &dyn BlockSource) -> tidelog_store::Result<()> {
         let undated = self.store.accused().into_iter().filter(|it| it.epoch == 0);
         let proofs = undated.filter_map(|it| or_later(self.store.evidence(it)));
-        for evidence in proofs.filter_map(|it| codec::decode(&it).ok()) {
-            self.wrote(self.keep_evidence(&evidence));
-        }
+        let proofs = proofs.filter_map(|it| codec::decode(&it).ok());
+        proofs.map(|it| self.keep_evidence(blocks, &it)).fold(Ok(()), Result::and)
     }
 
     fn append(&self, entries: &[Entry]) -> Slot {
@@ -441,7 +457,11 @@ impl LogStores {
         let mut evidence = entries.iter().filter_map(|entry| entry.evidence.as_ref());
         if log.has_room() {
             let entries: Vec<_> = entries.iter().map(log_entry).collect();
-            let kept = evidence.try_for_each(|it| self.keep_evidence(it));
+            let kept = evidence.try_for_each(|it| self.keep_evidence(&self.at_hand, it));
+            if matches!(kept, Err(Error::NotAtHand)) {
+                // Retrieval repeats the append.
+                return log.len();
+            }
             let result = kept.and_then(|()| log.append(&entries));
             let failure = result.as_ref().err().map(|error| (error.to_string(), log.len()));
             *self.failed_append.lock() = failure;
@@ -481,11 +501,11 @@ fn or_later<T>(read: tidelog_store::Result<Option<T>>) -> Option<T> {
 /// The state machine calls these on its own thread, so none of them waits for the archive.
 impl Storage for LogStores {
     fn block(&self, number: BlockNumber) -> Option<Arc<FullBlock>> {
-        or_later(self.store.blocks().at_hand(number))
+        or_later(self.at_hand.block(number))
     }
 
     fn block_of(&self, slot: Slot) -> Option<Arc<FullBlock>> {
-        or_later(self.store.blocks().containing_at_hand(slot))
+        or_later(self.at_hand.block_of(slot))
     }
 
     fn first_gap(&self) -> Option<Range<BlockNumber>> {

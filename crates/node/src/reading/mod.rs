@@ -84,7 +84,6 @@ pub fn start(
 ) -> io::Result<Reading> {
     let Setup { verifier, signer, store, mesh, inbox, relayed, vote_only } = setup;
     let stores = LogStores::new(store.clone()).with_vote_only(vote_only);
-    stores.refile_evidence();
     let me = match store.me() {
         Peer::Mirror(id) => Some(id),
         Peer::Validator(_) => None,

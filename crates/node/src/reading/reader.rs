@@ -13,12 +13,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use clru::{CLruCache, WeightScale};
-use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tidelog_core::{
     Ack, Body, CheckpointProof, Leaf, Slot, TopicContents, TopicIndex, TopicProof, TopicSlot,
 };
 use tidelog_protocol::retrieval::{Certified, Entry, Event, Input, download_overhead, slot_bytes};
+use tidelog_store::BlockSource;
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,7 +39,7 @@ const ENTRY_BYTES: usize = 1024;
 /// How many proofs from peers are kept.
 const PROOFS: NonZero<usize> = NonZero::new(1024).unwrap();
 /// How many threads may wait for the archive. A bucket that hangs leaves all others to those who do not need it.
-const ARCHIVE_THREADS: usize = 4;
+const ARCHIVE_THREADS: usize = 8;
 /// How often a request is repeated.
 const REPEAT: Duration = Duration::from_millis(250);
 /// How long a shard's batches are still taken, while they are also being rebuilt.
@@ -271,17 +271,7 @@ impl Reader {
                 continue;
             }
             if entries.is_empty() && self.needs_archive(from).await? {
-                let turn = {
-                    let _place = payer.share.archive_queue.lock().await;
-                    self.0.archive_turns.clone().acquire_owned().await
-                };
-                let reader = self.clone();
-                let look = move |_: &_| {
-                    // The thread holds the turn, since it goes on waiting if its reader hangs up.
-                    let _turn = turn;
-                    reader.at_hand_or_archived(from, portion)
-                };
-                entries = self.on_disk(look).await?;
+                entries = self.read_archived(from, portion, payer).await?;
             }
             if !entries.is_empty() {
                 return Ok(entries);
@@ -299,6 +289,30 @@ impl Reader {
             };
             let _ = tokio::time::timeout(REPEAT, arrives).await;
         }
+    }
+
+    async fn read_archived(
+        &self,
+        from: Slot,
+        portion: Portion,
+        payer: Payer<'_>,
+    ) -> Result<Vec<Entry>, Stopped> {
+        let turn = {
+            let _place = payer.share.archive_queue.lock().await;
+            self.0.archive_turns.clone().acquire_owned().await
+        };
+        let reader = self.clone();
+        let look = move |_: &_| {
+            // The thread holds the turn, since it goes on waiting if its reader hangs up.
+            let _turn = turn;
+            let entries = reader.at_hand_or_archived(from, portion);
+            // A receipt takes a turn for its block too. If it runs out of time, the retry has this.
+            if let ([entry], 1) = (&entries[..], portion.bytes) {
+                remember(&mut reader.0.state.lock().recalled, entry.clone());
+            }
+            entries
+        };
+        self.on_disk(look).await
     }
 
     /// Whether this is a coordinator, whose shards keep the batches (rule U8).
@@ -644,8 +658,26 @@ impl Reader {
         slot: Slot,
         read: impl FnOnce(&LogStores) -> T + Send + 'static,
     ) -> Result<T, Stopped> {
-        let turn = self.is_old(slot).then(|| self.0.archive_turns.clone().acquire_owned());
-        let turn = OptionFuture::from(turn).await;
+        if self.is_old(slot) { self.on_archive(read).await } else { self.on_disk(read).await }
+    }
+
+    /// Runs `read` with the blocks. Unless one that it needs `is_far`, it gets no way to the archive.
+    pub async fn on_blocks<T: Send + 'static>(
+        &self,
+        is_far: bool,
+        read: impl FnOnce(&dyn BlockSource) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        match is_far {
+            true => self.on_archive(move |stores| read(stores.store())).await,
+            false => self.on_disk(move |stores| read(stores.at_hand())).await,
+        }
+    }
+
+    async fn on_archive<T: Send + 'static>(
+        &self,
+        read: impl FnOnce(&LogStores) -> T + Send + 'static,
+    ) -> Result<T, Stopped> {
+        let turn = self.0.archive_turns.clone().acquire_owned().await;
         // The thread holds the turn, since it goes on waiting if its reader hangs up.
         self.on_disk(move |stores| (read(stores), turn).0).await
     }

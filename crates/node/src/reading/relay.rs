@@ -16,13 +16,15 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::shard_stores::{Found, ShardStores};
+use super::shard_stores::{Found, Search, ShardStores};
 
 /// The most slots in one request, and about the most bytes that their batches have.
 pub const RELAY_SLOTS: usize = 256;
 pub const RELAY_BYTES: usize = 4 << 20;
 /// After this, a reader does not wait for a shard alone. Nor does any other, until that one has spoken.
 pub const PATIENCE: Duration = Duration::from_millis(300);
+/// A coordinator has given a request up by then.
+const FOR_THE_ARCHIVE: Duration = Duration::from_secs(10);
 /// How many requests may be open.
 const OPEN_REQUESTS: usize = 64;
 /// A shard reads nothing more while so much waits for the link to its coordinator.
@@ -118,13 +120,13 @@ impl Relay {
 
 /// The shard's end: answers what comes in `inbox`, for ever.
 pub(super) async fn answer(stores: Arc<ShardStores>, mesh: Mesh, mut inbox: Inbox) {
-    let turns = Arc::new(Semaphore::new(2 * OPEN_REQUESTS));
+    let [turns, archive_turns] = [(); 2].map(|()| Arc::new(Semaphore::new(2 * OPEN_REQUESTS)));
     loop {
         let Event::Message { peer, bytes, .. } = inbox.recv().await else { continue };
         let Ok(Request { id, slots, topic }) = codec::decode(&bytes) else { continue };
         // Its coordinator has given the earlier ones up, as it will this one.
         let Ok(turn) = turns.clone().try_acquire_owned() else { continue };
-        let (stores, mesh) = (stores.clone(), mesh.clone());
+        let (stores, mesh, archive_turns) = (stores.clone(), mesh.clone(), archive_turns.clone());
         tokio::spawn(async move {
             let has_room = async || {
                 while mesh.queued(peer, Channel::Chunks) > QUEUED_BYTES {
@@ -132,12 +134,22 @@ pub(super) async fn answer(stores: Arc<ShardStores>, mesh: Mesh, mut inbox: Inbo
                 }
             };
             has_room().await;
-            let (found, _) = stores.find(slots, topic, 2 * RELAY_BYTES).await;
-            for piece in found.into_iter().map(Some).chain([None]) {
+            let send = async |piece: Piece| {
                 has_room().await;
                 mesh.send(peer, Channel::Chunks, codec::encode(&(id, piece)));
+            };
+            let search = Search { slots, topic, room: 2 * RELAY_BYTES };
+            let (found, rest) = stores.find_on_disk(search).await;
+            for piece in found {
+                send(Some(piece)).await;
             }
+            // The next request may need only the disk.
             drop(turn);
+            let Ok(_turn) = archive_turns.try_acquire() else { return };
+            let archived = timeout(FOR_THE_ARCHIVE, stores.find_archived(rest)).await;
+            for piece in archived.unwrap_or_default().0.into_iter().map(Some).chain([None]) {
+                send(piece).await;
+            }
         });
     }
 }

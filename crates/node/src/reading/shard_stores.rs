@@ -14,7 +14,8 @@ use tidelog_protocol::retrieval::{Entry, Event, Outcome, Storage, Task};
 use tidelog_protocol::wire::dealing::{Progress, SURVEY_SLOTS, Standing};
 use tidelog_protocol::wire::retrieval::{Answer, Holding};
 use tidelog_store::{LogEntry, ShardStore};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::entries::{entry_of, log_entry};
@@ -26,6 +27,8 @@ const SLOW_WRITE: Duration = Duration::from_millis(300);
 const RETRY: Duration = Duration::from_secs(2);
 /// How many threads read the disk for readers, and how many may wait for the archive.
 const READING_THREADS: [usize; 2] = [4, 4];
+/// How long what is on the disk waits for the archive's part of an answer.
+const FOR_THE_ARCHIVE: Duration = Duration::from_millis(100);
 /// A coordinator says something ten times a second.
 const SILENCE: Duration = Duration::from_secs(6);
 
@@ -44,6 +47,18 @@ impl Found {
         }
     }
 }
+
+/// The batches of these slots are wanted, or else what they list under the topic, up to about so
+/// many bytes.
+#[derive(Default)]
+pub(super) struct Search {
+    pub slots: Vec<Slot>,
+    pub topic: Option<Bytes>,
+    pub room: usize,
+}
+
+/// What has been found, and what is left to search for.
+type Findings = (Vec<(Slot, Found)>, Search);
 
 #[derive(Default)]
 struct Notes {
@@ -150,39 +165,64 @@ impl ShardStores {
     }
 
     /// What it has of `slots`: their batches, or else what those list under `topic`. It stops once it
-    /// has found `enough` bytes, and then also returns `true`.
+    /// has found `enough` bytes, or rather than hold back what it has found, and then also returns
+    /// `true`. Most of the slots that the disk lacks are at other shards, and not in the archive.
     pub async fn find(
         self: &Arc<Self>,
-        mut slots: Vec<Slot>,
+        slots: Vec<Slot>,
         topic: Option<Bytes>,
         enough: usize,
     ) -> (Vec<(Slot, Found)>, bool) {
-        let (mut found, mut room) = (Vec::new(), enough);
-        // A bucket that hangs must not hold up the threads for what is on the disk.
-        for (may_wait, turns) in [false, true].into_iter().zip(&self.turns) {
-            if slots.is_empty() || room == 0 {
-                break;
+        let (mut found, rest) = self.find_on_disk(Search { slots, topic, room: enough }).await;
+        let longest = match found.is_empty() {
+            true => Duration::MAX,
+            false if self.turns[1].available_permits() == 0 => {
+                return (found, !rest.slots.is_empty());
             }
-            let (turn, stores, topic) =
-                (turns.clone().acquire_owned().await, self.clone(), topic.clone());
-            let work = move || {
-                let _turn = turn;
-                slots.retain(|slot| {
-                    let is_left = room == 0 || (!may_wait && stores.store.needs_archive(*slot));
-                    if let Some(it) =
-                        (!is_left).then(|| stores.read(*slot, topic.as_deref())).flatten()
-                    {
-                        room = room.saturating_sub(it.bytes());
-                        found.push((*slot, it));
-                    }
-                    is_left
-                });
-                (slots, found, room)
-            };
-            let work = AbortOnDropHandle::new(tokio::task::spawn_blocking(work));
-            (slots, found, room) = work.await.unwrap_or_default();
+            false => FOR_THE_ARCHIVE,
+        };
+        let Ok((more, rest)) = timeout(longest, self.find_archived(rest)).await else {
+            return (found, true);
+        };
+        found.extend(more);
+        (found, !rest.slots.is_empty())
+    }
+
+    /// What the disk has for `search`, and what is left of that.
+    pub(super) async fn find_on_disk(self: &Arc<Self>, search: Search) -> Findings {
+        let turn = self.turns[0].clone().acquire_owned().await.ok();
+        self.work_on(search, turn, |store, slot| !store.needs_archive(slot)).await
+    }
+
+    /// The same for the archive. A bucket that hangs holds up no thread that reads the disk.
+    pub(super) async fn find_archived(self: &Arc<Self>, search: Search) -> Findings {
+        if search.slots.is_empty() || search.room == 0 {
+            return (Vec::new(), search);
         }
-        (found, !slots.is_empty())
+        let turn = self.turns[1].clone().acquire_owned().await.ok();
+        self.work_on(search, turn, |_, _| true).await
+    }
+
+    async fn work_on(
+        self: &Arc<Self>,
+        Search { mut slots, topic, mut room }: Search,
+        turn: Option<OwnedSemaphorePermit>,
+        is_meant: fn(&ShardStore, Slot) -> bool,
+    ) -> Findings {
+        let stores = self.clone();
+        let work = move || {
+            let (_turn, mut found) = (turn, Vec::new());
+            slots.retain(|slot| {
+                let is_taken = room > 0 && is_meant(&stores.store, *slot);
+                if let Some(it) = is_taken.then(|| stores.read(*slot, topic.as_deref())).flatten() {
+                    room = room.saturating_sub(it.bytes());
+                    found.push((*slot, it));
+                }
+                !is_taken
+            });
+            (found, Search { slots, topic, room })
+        };
+        AbortOnDropHandle::new(tokio::task::spawn_blocking(work)).await.unwrap_or_default()
     }
 
     fn read(&self, slot: Slot, topic: Option<&[u8]>) -> Option<Found> {

@@ -63,6 +63,13 @@ impl Workers {
             let (stores, mut turns) = (stores.clone(), BucketTurns::new(mesh.clone()));
             threads.maintain(move || stores.store().maintain_in_turns(job, &mut turns))?;
         }
+        if stores.refile_evidence(stores.at_hand()).is_err() {
+            let (stores, mut is_done) = (stores.clone(), false);
+            threads.maintain(move || {
+                is_done = is_done || stores.refile_evidence(stores.store()).is_ok();
+                Ok(false)
+            })?;
+        }
         Ok(Self { stores: stores.clone(), shared, keeping, serving, looking, _threads: threads })
     }
 }

@@ -175,7 +175,7 @@ impl World {
     }
 
     fn slot_that_counts(&self, host: HostId, header: &PayerHeader, digest: Digest) -> Option<Slot> {
-        find_counted(self.hosts[host].stores()?.store(), self.verifier(), header, digest)
+        find_counted(self.hosts[host].stores()?.at_hand(), self.verifier(), header, digest)
     }
 
     fn tell_stream(&mut self, id: StreamId, event: CarryEvent) {

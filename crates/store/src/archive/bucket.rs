@@ -20,7 +20,7 @@ use std::{
 use bytes::Bytes;
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, PutResult, UpdateVersion,
-    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
 };
@@ -105,8 +105,10 @@ impl BucketArchive {
         if !has_timeout && uploads.get_config_value(&silence).is_none() {
             requests = requests.with_config(silence, format!("{}s", SILENCE.as_secs()));
         }
-        let client =
-            |it: AmazonS3Builder| it.build().map(|it| Arc::new(PrefixStore::new(it, prefix)));
+        let client = |it| {
+            build(it, server.starts_with("http://"))
+                .map(|it| Arc::new(PrefixStore::new(it, prefix)))
+        };
         let (requests, uploads) = (client(requests)?, client(uploads)?);
         let mut runtime = Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).thread_name("archive").enable_all().build()?;
@@ -241,6 +243,20 @@ fn with_root_cause(error: object_store::Error) -> io::Error {
         return error;
     }
     io::Error::new(error.kind(), format!("{error}: {root}"))
+}
+
+/// The library makes no client on a machine without certificates, and says only "builder error". An
+/// endpoint that `is_plain` needs none, but its proxy and its source of credentials may.
+fn build(builder: AmazonS3Builder, is_plain: bool) -> io::Result<AmazonS3> {
+    let without = AmazonS3ConfigKey::Client(ClientConfigKey::NoSystemCertificates);
+    builder.clone().build().or_else(|error| match builder.with_config(without, "true").build() {
+        Ok(client) if is_plain => Ok(client),
+        Ok(_) => Err(io::Error::other(format!(
+            "{}: install `ca-certificates`, or name a file of certificates in SSL_CERT_FILE",
+            with_root_cause(error)
+        ))),
+        Err(_) => Err(with_root_cause(error)),
+    })
 }
 
 impl Drop for BucketArchive {

@@ -14,6 +14,8 @@
 use std::io;
 
 use async_trait::async_trait;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use http_body_util::BodyExt;
 use md5::{Digest, Md5};
 use object_store::{
     ClientOptions, Error, PutResult,
@@ -44,7 +46,10 @@ impl HttpConnector for StrictConnector {
 
 #[async_trait]
 impl HttpService for StrictClient {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        if request.method() == "PUT" {
+            add_checksum(&mut request).await?;
+        }
         let refusal = |cause| HttpError::new(HttpErrorKind::Decode, cause);
         let asked = Url::parse(&request.uri().to_string());
         let (head, body) = self.0.execute(request).await?.into_parts();
@@ -67,6 +72,15 @@ impl HttpService for StrictClient {
         }
         Ok(HttpResponse::from_parts(head, page.into()))
     }
+}
+
+/// A bucket with Object Lock takes no put without a checksum. Every server knows this one, while
+/// some refuse the newer headers that the library can send.
+async fn add_checksum(put: &mut HttpRequest) -> Result<(), HttpError> {
+    let body = put.body().clone().collect().await?.to_bytes();
+    let checksum = BASE64_STANDARD.encode(Md5::digest(body)).try_into();
+    put.headers_mut().insert("content-md5", checksum.expect("base64 is a valid header"));
+    Ok(())
 }
 
 /// The code of an error's `page`, and the region that it may name. The rest can echo the request with its credentials,

@@ -9,6 +9,7 @@ pub(crate) mod catalogue;
 mod folder;
 pub(crate) mod name;
 pub(crate) mod ownership;
+mod pack_cache;
 pub(crate) mod packs;
 mod patience;
 pub(crate) mod read_back;

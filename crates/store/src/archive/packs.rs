@@ -24,6 +24,7 @@ use super::{
     catalogue::{Catalogue, Entry},
     name::{FOLDER_SLOTS, PackName, PackPath, Section, slots_of_folder},
     ownership::{OwnFrames, Ownership},
+    pack_cache::PackCache,
     together::Together,
 };
 use crate::{
@@ -33,7 +34,6 @@ use crate::{
     losses::Losses,
 };
 
-const CACHED_PACK_BYTES: u64 = 32_000_000;
 /// Far more than are put during one download.
 const REMEMBERED_CHANGES: usize = 1024;
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(32).unwrap();
@@ -97,11 +97,13 @@ pub(crate) struct Packs {
     cached: Mutex<Cached>,
     /// How many packs are put or read back at once. A validator's votes share its link, so it has one.
     pub(super) together: Together,
+    /// The long listing of the folder that each section was last put in, with what was put since.
+    pub(super) put_listings: Mutex<BTreeMap<Section, (String, Listing)>>,
 }
 
 struct Cached {
     listings: LruCache<(Section, u64), Arc<Listing>>,
-    packs: LruCache<PackPath, Arc<Pack>>,
+    packs: PackCache<Pack>,
     /// Rises with each put, so that a read which raced with one of the same pack is not cached.
     changes: u64,
     /// The packs of the last changes, newest first. Any earlier change may have been to any pack.
@@ -130,7 +132,7 @@ impl Packs {
         let ownership = Ownership::new(settings.owner(), files, losses.clone(), own_frames);
         let access = Arc::new(Access::new(archive, ownership, losses.clone()));
         let catalogue = Catalogue::open(files, access.clone(), losses, settings)?;
-        let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
+        let (listings, packs) = (LruCache::new(CACHED_LISTINGS), PackCache::new());
         let cached =
             Cached { listings, packs, changes: 0, changed: VecDeque::new(), uploaded: 0 }.into();
         Ok(Self {
@@ -139,6 +141,7 @@ impl Packs {
             files: files.clone(),
             cached,
             together: Together::at_most(at_once),
+            put_listings: Mutex::default(),
         })
     }
 
@@ -161,7 +164,9 @@ impl Packs {
         let entries = entries.map_err(|error| outcome = Err(error)).unwrap_or_default();
         let mut look = |entry: &Entry| {
             let pack = self.pack(entry).map_err(|error| outcome = Err(error)).ok()?;
-            accept(pack.value(slot)?)
+            let value = pack.value(slot)?;
+            self.cached.lock().packs.note_read(&entry.path, slot);
+            accept(value)
         };
         if let Some(found) = entries.iter().filter(|it| it.slots.contains(slot)).find_map(&mut look)
         {
@@ -255,7 +260,13 @@ impl Packs {
     pub fn forget_cached(&self) {
         self.catalogue.forget_cached();
         self.cached.lock().listings.clear();
+        self.put_listings.lock().clear();
         self.forget_contents();
+    }
+
+    /// Lets go of the packs that their readers have left. Call it every 100 ms or so.
+    pub fn age_cached(&self) {
+        self.cached.lock().packs.age();
     }
 
     /// Has every pack read again, since more of its frames may now be known for this validator's.
@@ -410,11 +421,7 @@ impl Packs {
         let pack = Arc::new(Pack { frames: frames.collect(), memory, is_partly_unread });
         let mut cached = self.cached.lock();
         if !cached.has_changed(changes, |it| *it == entry.path) {
-            cached.packs.put(entry.path, pack.clone());
-            let mut bytes: u64 = cached.packs.iter().map(|(_, pack)| pack.memory).sum();
-            while bytes > CACHED_PACK_BYTES {
-                bytes -= cached.packs.pop_lru().map_or(bytes, |(_, oldest)| oldest.memory);
-            }
+            cached.packs.put(entry.path, pack.clone(), memory);
         }
         Ok(pack)
     }

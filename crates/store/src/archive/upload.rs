@@ -26,6 +26,10 @@ pub(crate) const STEPS_BETWEEN_COPIES: u32 = 50;
 /// Under how many names a pack may come back wrong before its put fails. The next try uses the same names.
 const BAD_COPIES: u32 = 3;
 
+/// A listing of so many packs takes about as long as a put, and one of a thousand six times as long.
+/// So it is not repeated for each upload, but kept up to date. Only this process puts packs there.
+const LONG_LISTING: usize = 128;
+
 /// Slots on their way to the archive.
 pub(crate) struct Upload<'a, T> {
     pub section: Section,
@@ -112,7 +116,13 @@ impl Packs {
         let folder_of = |pack: &[(&Slot, &T)]| upload.section.folder(*pack[0].0);
         for mut packs in packs.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
             let folder = folder_of(&packs[0]);
-            let listed = packs_among(&folder, &self.access.list_before_put(&folder)?);
+            // It is taken out, since a put that fails may still have left its pack.
+            let kept = self.put_listings.lock().remove(&upload.section);
+            let mut listed = match kept.filter(|(of, _)| *of == folder) {
+                Some((_, listed)) => listed,
+                None => packs_among(&folder, &self.access.list_before_put(&folder)?),
+            };
+            let earlier = entries.len();
             // While the catalogue cannot be written, the same packs would be put at every try.
             self.access.probe_reads();
             self.catalogue.reconcile().and_then(|()| self.catalogue.publish())?;
@@ -123,6 +133,11 @@ impl Packs {
                     entries.push(entry?);
                 }
                 packs = later;
+            }
+            let new = entries[earlier..].iter().map(|it| it.path);
+            if listed.len() >= LONG_LISTING && new.clone().all(|it| it.copy == 1) {
+                listed.extend(new);
+                self.put_listings.lock().insert(upload.section, (folder, listed));
             }
         }
         Ok(())

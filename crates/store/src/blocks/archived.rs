@@ -16,7 +16,10 @@ use bytes::Bytes;
 use rangemap::RangeSet;
 use tidelog_core::{BlockNumber, Digest, FullBlock, Slot, codec};
 
-use super::{Blocks, FOLDER, Reach, Row, overflow::Wish, row};
+use super::{
+    Blocks, FOLDER, Reach, Row, row,
+    wishes::{GRANTED_AT_ONCE, READ_AHEAD, Wish},
+};
 use crate::{
     Error, Result,
     archive::{name::Section, upload::Upload},
@@ -28,10 +31,6 @@ use crate::{
 /// So many of the newest blocks stay on the disk whatever the budget: a start needs some of them,
 /// and so do parked batches.
 const ALWAYS_LOCAL: u64 = 256;
-/// A wish fetches the following blocks too, since most who ask go through the log in order.
-const FETCHED_AT_ONCE: u64 = 128;
-/// A further wish is dropped. Whoever had it asks again.
-const MOST_WISHES: usize = 8;
 const ADOPTED_AT_ONCE: u64 = 4096;
 /// What the tag of a block covers beside its bytes.
 const PURPOSE: &[u8] = b"block";
@@ -54,35 +53,56 @@ impl Blocks {
         wish: Wish,
     ) -> Result<Option<Arc<FullBlock>>> {
         let Err(Error::NotAtHand) = on_disk else { return on_disk };
-        let fetched = self.overflow.fetched(wish);
-        // Whoever reads on in order then finds the next blocks fetched in time.
-        let ahead = |full: &FullBlock| {
-            let next = full.block.number.plus(FETCHED_AT_ONCE / 2);
-            let is_archived = next.0 < self.archived_end();
-            (is_archived && !self.overflow.fetched.lock().contains(&next)).then_some(next)
+        let (archived_end, mut wishes) = (self.archived_end(), self.wishes.lock());
+        let Some(full) = wishes.fetched(wish) else {
+            wishes.add(wish);
+            return Err(Error::NotAtHand);
         };
-        let wish = fetched.as_deref().map_or(Some(wish), |it| ahead(it).map(Wish::Number));
-        let mut wishes = self.overflow.wishes.lock();
-        if let Some(wish) = wish.filter(|it| wishes.len() < MOST_WISHES && !wishes.contains(it)) {
-            wishes.push_back(wish);
+        // Whoever reads on in order then finds the next blocks fetched in time.
+        let ahead = full.block.number.plus(READ_AHEAD / 2);
+        if ahead.0 < archived_end
+            && wishes.follows_another(full.block.number)
+            && wishes.fetched(Wish::Number(ahead)).is_none()
+        {
+            wishes.add(Wish::Number(ahead));
         }
-        fetched.map(Some).ok_or(Error::NotAtHand)
+        Ok(Some(full))
     }
 
-    /// Fetches what has been wished for. It does so once a step, which bounds what peers can make
-    /// it read.
+    /// Whether the block of `slot` may have to come from the archive. It waits for nothing.
+    pub fn is_far(&self, slot: Slot) -> bool {
+        slot < self.archived_below() && self.wishes.lock().fetched(Wish::Holding(slot)).is_none()
+    }
+
+    /// Keeps an archived block that was just read at hand for a while, as if it were wished for.
+    pub fn keep_at_hand(&self, full: &Arc<FullBlock>) {
+        if full.block.first_slot < self.archived_below() {
+            self.wishes.lock().wished.put(full.clone());
+        }
+    }
+
+    /// Fetches some of what has been wished for.
     pub(crate) fn grant_wishes(&self) -> Result<()> {
-        let wishes = std::mem::take(&mut *self.overflow.wishes.lock());
-        for wish in wishes.into_iter().filter(|it| self.overflow.fetched(*it).is_none()) {
-            let first = match wish {
-                Wish::Number(number) => Some(number),
-                Wish::Holding(slot) => self.containing(slot)?.map(|it| it.block.number),
+        for wish in std::iter::from_fn(|| self.wishes.lock().next()).take(GRANTED_AT_ONCE) {
+            let wished = match wish {
+                Wish::Number(number) => self.get(number)?,
+                Wish::Holding(slot) => self.containing(slot)?,
             };
-            for number in first.iter().flat_map(|it| it.0..it.plus(FETCHED_AT_ONCE).0) {
-                let Some((full, _)) = self.read(BlockNumber(number), Reach::Archive)? else {
-                    break;
-                };
-                self.overflow.fetched.lock().put(BlockNumber(number), full);
+            let Some(full) = wished else { continue };
+            let number = full.block.number;
+            self.wishes.lock().wished.put(full);
+            if self.wishes.lock().follows_another(number) {
+                self.read_ahead(number.next())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn read_ahead(&self, first: BlockNumber) -> Result<()> {
+        for number in (first.0..first.plus(READ_AHEAD).0).map(BlockNumber) {
+            if self.wishes.lock().fetched(Wish::Number(number)).is_none() {
+                let Some((full, _)) = self.read(number, Reach::Archive)? else { break };
+                self.wishes.lock().ahead.put(full);
             }
         }
         Ok(())
@@ -97,20 +117,34 @@ impl Blocks {
         self.packs.catalogue.end(Section::Blocks).0.max(self.rows.local_from())
     }
 
+    /// Whether the block of this number may be in the archive. It waits for nothing.
+    pub fn may_be_archived(&self, number: BlockNumber) -> bool {
+        number.0 < self.archived_end()
+    }
+
     /// The blocks of the slots from this one on were on the disk a moment ago. It waits for nothing.
     pub fn archived_below(&self) -> Slot {
         self.overflow.end.lock().1
     }
 
-    /// Brings [`Self::archived_below`] up to date.
-    pub(crate) fn note_archived_end(&self) -> Result<()> {
-        let end = self.archived_end();
-        if end > self.overflow.end.lock().0
-            && let Some(row) = self.row(end - 1, Reach::Archive)?
-        {
-            *self.overflow.end.lock() = (end, row.end_slot);
+    /// Whether the block of `slot` is known to be among those whose rows are all on the disk.
+    pub(super) fn is_indexed_on_disk(&self, slot: Slot) -> bool {
+        let (end, first_slot) = *self.overflow.end.lock();
+        end >= self.rows.local_from() && slot >= first_slot
+    }
+
+    /// Brings [`Self::archived_below`] up to date. It reads only the disk, since the port must know
+    /// which reads to hold back just when the archive hangs.
+    pub(crate) fn note_archived_end(&self) {
+        let Some(last) = self.archived_end().checked_sub(1).map(BlockNumber) else { return };
+        // If a block cannot be read, the next one is as safe a bound.
+        let later = std::iter::successors(self.number_after(last), |it| self.number_after(*it));
+        let read = |number| Some(self.get_within(number, Reach::Disk).ok()??.block.first_slot);
+        let first_slot = later.take(ALWAYS_LOCAL as usize).find_map(read).unwrap_or(Slot(u64::MAX));
+        let mut noted = self.overflow.end.lock();
+        if noted.0 <= last.next().0 {
+            *noted = (last.next().0, first_slot);
         }
-        Ok(())
     }
 
     /// The copy of a block that this node has put in the archive.
@@ -198,6 +232,8 @@ impl Blocks {
             }
         }
         reserve.lend_to(|| self.losses.save().and_then(|()| self.packs.catalogue.save()))?;
+        reserve.lend_to(|| self.note_epoch_starts(old.iter().map(|(_, full)| full)))?;
+        self.note_archived_end();
         reserve.lend_to(|| self.delete_first(segment, &recent))?;
         self.overflow.bytes.lock().iter_mut().for_each(|it| *it = it.saturating_sub(size));
         Ok(true)

@@ -13,7 +13,9 @@
 //! Old blocks [move to the archive](archived), and a read of one may then wait for that.
 
 mod archived;
+mod epoch_starts;
 mod overflow;
+mod wishes;
 
 use std::{
     collections::BTreeSet,
@@ -28,7 +30,7 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 use tidelog_core::{Block, BlockNumber, Digest, FullBlock, Rules, Slot, Timestamp};
 
-use self::overflow::Overflow;
+use self::{overflow::Overflow, wishes::Wishes};
 use crate::{
     ArchiveKey, Error, Result,
     archive::packs::Packs,
@@ -83,6 +85,7 @@ pub struct Blocks {
     key: Option<ArchiveKey>,
     budget: u64,
     overflow: Overflow,
+    wishes: Mutex<Wishes>,
     held: Mutex<RangeSet<u64>>,
     /// All that were held since the start, or `None` before it. The manifest keeps even those that a read has
     /// found damaged, since it may have been the read that was bad. The list of losses has them fetched.
@@ -111,7 +114,8 @@ impl Blocks {
             packs: packs.clone(),
             key: settings.archive_key,
             budget: settings.block_budget,
-            overflow: Overflow::new(),
+            overflow: Overflow::default(),
+            wishes: Mutex::default(),
             held: Mutex::default(),
             synced: Mutex::default(),
             unreadable: Mutex::default(),
@@ -395,14 +399,18 @@ impl Blocks {
         Ok(full.map(|full| (full, location)))
     }
 
-    /// The held block of the highest number.
+    /// The held block of the highest number. A start needs it, so it never waits for the archive.
+    /// If the disk has lost all later blocks than an archived one, this is as if it held none.
     pub fn newest(&self) -> Result<Option<Arc<FullBlock>>> {
-        self.first_intact(|| self.newest_number())
+        match self.first_intact(|| self.newest_number(), Reach::Disk) {
+            Err(Error::NotAtHand) => Ok(None),
+            outcome => outcome,
+        }
     }
 
     /// The oldest held block that is newer than `number`.
     pub(crate) fn after(&self, number: BlockNumber) -> Result<Option<Arc<FullBlock>>> {
-        self.first_intact(|| self.number_after(number))
+        self.first_intact(|| self.number_after(number), Reach::Archive)
     }
 
     pub(crate) fn number_after(&self, number: BlockNumber) -> Option<BlockNumber> {
@@ -414,8 +422,9 @@ impl Blocks {
     fn first_intact(
         &self,
         pick: impl FnMut() -> Option<BlockNumber>,
+        reach: Reach,
     ) -> Result<Option<Arc<FullBlock>>> {
-        std::iter::from_fn(pick).find_map(|number| self.get(number).transpose()).transpose()
+        std::iter::from_fn(pick).find_map(|it| self.get_within(it, reach).transpose()).transpose()
     }
 
     /// The last block before `time` and the one after that, if both are held. It halves each run of held blocks.
@@ -461,7 +470,8 @@ impl Blocks {
         let local_from = self.rows.local_from();
         let first = self.first_held(local_from..u64::MAX).filter(|_| local_from > 0);
         let row = first.map(|it| self.row(it, Reach::Disk)).transpose()?.flatten();
-        Ok(if row.is_some_and(|it| it.end_slot <= slot) { local_from } else { 0 })
+        let is_recent = self.is_indexed_on_disk(slot) || row.is_some_and(|it| it.end_slot <= slot);
+        Ok(if is_recent { local_from } else { 0 })
     }
 
     fn containing_within(&self, slot: Slot, reach: Reach) -> Result<Option<Arc<FullBlock>>> {
@@ -469,7 +479,11 @@ impl Blocks {
         // sets out from a cached block just before the slot if there is one, with strides that double.
         let (start, mut stride) = match self.last_cached_up_to(slot) {
             Some(full) if full.block.contains(slot) => return Ok(Some(full)),
-            Some(full) if slot < full.block.end_slot().plus(NEARBY_SLOTS) => {
+            Some(full)
+                if slot < full.block.end_slot().plus(NEARBY_SLOTS)
+                    && (!self.is_indexed_on_disk(slot)
+                        || full.block.number.0 >= self.rows.local_from()) =>
+            {
                 (full.block.number.next().0, 0)
             }
             _ => (self.lower_bound(slot)?, u64::MAX),

@@ -209,6 +209,7 @@ impl ShardStore {
     pub fn maintain(&self) -> Result<bool> {
         let mut uploaded = self.uploaded.lock();
         uploaded.age();
+        self.remote.packs.age_cached();
         self.files.probe();
         self.reserve.grow(self.local.bytes());
         self.room.store(self.files.room().unwrap_or(0), SeqCst);

@@ -27,6 +27,45 @@ use crate::{
 };
 
 #[test]
+fn a_long_folder_is_not_listed_again_for_each_upload() {
+    let (objects, listings) = (Objects::default(), Arc::new(AtomicUsize::new(0)));
+    let counted = listings.clone();
+    let endpoint = serve(move |request| {
+        let target = request.line().1;
+        counted.fetch_add((target.contains("list-type") && target.contains("log")).into(), SeqCst);
+        objects.serve(request);
+    });
+    let history = History::of(150, 20_000);
+    let settings = Settings { log_budget: Some(100_000), segment_bytes: 10_000, ..settings() };
+    let (disk, bucket) = (Arc::new(MemoryDisk::new(0)), Arc::new(bucket_at(&endpoint)));
+    let store = Store::open(disk, bucket, settings).unwrap().0;
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    let listings_for = |slots| {
+        let before = listings.load(SeqCst);
+        store.log().append(&history.entries(slots)).unwrap();
+        while store.maintain(Maintenance::Archive).unwrap() {}
+        listings.load(SeqCst) - before
+    };
+    assert!(listings_for(0..200) > 100);
+    assert!(listings_for(200..300) < 20 && store.log().thinned_below() > Slot(290));
+}
+
+#[test]
+fn a_bucket_with_object_lock_gets_the_checksum_that_it_demands() {
+    let objects = Objects::default();
+    let bucket = bucket_at(&serve(move |request| {
+        // The MD5 of "abc", in base64 and lower case.
+        let checksum = request.header("content-md5").map(str::to_lowercase);
+        if request.line().0 == "put" && checksum.as_deref() != Some("kafqmdzst7dwlj99kof/cg==") {
+            return request.answer(400, "<Error><Code>InvalidRequest</Code></Error>");
+        }
+        objects.serve(request);
+    }));
+    bucket.put("log/one", "abc".into()).unwrap();
+    assert_eq!(bucket.get("log/one").unwrap().unwrap(), "abc");
+}
+
+#[test]
 fn a_mirror_puts_its_packs_and_reads_them_back_four_at_a_time() {
     let (objects, four) = (Objects::default(), Barrier::new(4));
     let (puts, gets) = (AtomicUsize::new(0), Arc::new(AtomicUsize::new(0)));

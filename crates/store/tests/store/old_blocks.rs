@@ -1,6 +1,8 @@
 //! Blocks and indexes have budgets too, and what leaves the disk is still served (rule S11).
 
-use tidelog_core::{BlockNumber, Slot};
+use std::sync::Arc;
+
+use tidelog_core::{BlockNumber, FullBlock, Generation, Slot};
 use tidelog_store::{Disk, Error, Held, Maintenance, Retention, Settings, Store};
 
 use crate::{
@@ -141,7 +143,6 @@ fn whoever_must_not_wait_for_the_archive_gets_an_old_block_at_its_next_call() {
 
 /// Restoring asks for 4,096 slots once a second, and rebuilds only those whose blocks are at hand.
 #[test]
-#[should_panic(expected = "known issue")]
 fn old_blocks_that_restoring_wants_from_the_newest_back_come_a_thousand_slots_a_round() {
     let (machine, _) = grown(LONG);
     let (store, mut wanted) = (machine.open(), Vec::from_iter((10_000..14_096).rev().map(Slot)));
@@ -149,7 +150,101 @@ fn old_blocks_that_restoring_wants_from_the_newest_back_come_a_thousand_slots_a_
         wanted.retain(|slot| store.blocks().containing_at_hand(*slot).is_err());
         (0..10).for_each(|_| _ = store.maintain(Maintenance::Blocks).unwrap());
     }
-    assert!(wanted.len() < 1096, "known issue: {} slots are left after three rounds", wanted.len());
+    assert!(wanted.len() < 1096, "{} slots are left after three rounds", wanted.len());
+}
+
+#[test]
+fn hundreds_who_wish_for_blocks_at_different_places_all_find_them_when_they_return() {
+    let (machine, _) = grown(LONG);
+    let store = machine.open();
+    for apart in [135, 27] {
+        let places = (1..LONG as u64 - 3000).step_by(apart).map(BlockNumber);
+        let missing = || places.clone().filter(|it| store.blocks().at_hand(*it).is_err()).count();
+        assert!(missing() > 100);
+        // They return after a second.
+        (0..10).for_each(|_| _ = store.maintain(Maintenance::Blocks).unwrap());
+        assert_eq!(missing(), 0);
+    }
+}
+
+#[test]
+fn whoever_wishes_for_blocks_in_order_finds_the_next_ones_fetched() {
+    let (machine, _) = grown(LONG);
+    let (store, mut waits) = (machine.open(), 0);
+    for number in (1000..4000).map(BlockNumber) {
+        let is_missing = store.blocks().at_hand(number).is_err();
+        waits += usize::from(is_missing);
+        if is_missing || number.0 % 32 == 0 {
+            store.maintain(Maintenance::Blocks).unwrap();
+        }
+    }
+    assert_eq!(waits, 2);
+}
+
+#[test]
+fn a_start_knows_without_the_archive_which_blocks_are_there_and_finds_all_others() {
+    let (machine, history) = grown(LONG);
+    machine.archive.set_down(true);
+    let (calls, store) = (machine.archive.calls(), machine.open());
+    let end = store.blocks().archived_below();
+    assert!(end.0 > LONG as u64, "only the slots below {end} are said to be archived");
+    for slot in (end.0..history.slots.len() as u64).rev().map(Slot) {
+        assert!(store.blocks().containing_at_hand(slot).unwrap().is_some());
+    }
+    assert_eq!(machine.archive.calls(), calls);
+}
+
+#[test]
+fn a_start_that_finds_all_blocks_on_its_disk_damaged_does_not_ask_the_archive() {
+    let (machine, history) = grown(3000);
+    for path in machine.files_in("blocks/0") {
+        let size = machine.disk.size(&path).unwrap() as usize;
+        machine.disk.write(&path, 100, &vec![7; size.saturating_sub(100)]).unwrap();
+    }
+    let (calls, store) = (machine.archive.calls(), machine.open());
+    assert_eq!(store.blocks().newest().unwrap(), None);
+    assert_eq!(machine.archive.calls(), calls);
+    store.blocks().backfill(&history.blocks[3000..]).unwrap();
+    restore(&store, &history);
+    assert_serves_all(&store, &history);
+}
+
+#[test]
+fn a_start_knows_how_an_epoch_began_though_that_block_is_in_an_archive_that_is_down() {
+    let (machine, mut history) = (Machine::new(small_budgets()), History::of(3000, 8));
+    let mut first = FullBlock::clone(&history.blocks[5]);
+    first.tips.clone_from(&history.blocks[0].tips);
+    first.tips.iter_mut().for_each(|tip| tip.generation = Generation::start_of(1));
+    history.blocks[5] = Arc::new(first.clone());
+    follow(&machine.open(), &history);
+    machine.archive.set_down(true);
+    let store = machine.open();
+    assert!(store.blocks().get(BlockNumber(5)).is_err());
+    let starts = store.blocks().archived_epoch_starts().unwrap();
+    assert_eq!(starts, [(1, (BlockNumber(5), first.block.cut))].into());
+}
+
+#[test]
+fn twenty_readers_that_take_turns_have_each_pack_downloaded_once() {
+    const READERS: u64 = 20;
+    let (log_budget, retention) = (Some(16_000_000), Retention::Whole);
+    let settings = Settings { log_budget, retention, segment_bytes: 4_000_000, ..settings() };
+    let (machine, history) = (Machine::new(settings), History::of(250, 200_000));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.log().append(&history.entries(0..500)).unwrap();
+    tidy(&store);
+    drop(store);
+    let (store, calls) = (machine.open(), machine.archive.calls());
+    for page in 0..20 {
+        for slot in (0..READERS).map(|reader| Slot(20 * reader + page)) {
+            assert!(store.log().needs_archive(slot));
+            assert!(matches!(store.log().read(slot).unwrap(), Some(Held::Whole(_))));
+        }
+    }
+    let packs = machine.files_in("archive/log/").len() as u64;
+    let calls = machine.archive.calls() - calls;
+    assert!(calls <= packs + READERS, "{calls} calls for {packs} packs");
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidelog_api::{BatchRequest, OrderedBatch};
 use tidelog_core::{Block, ChainPage, ChainQuery, Slot, SlotProof};
+use tidelog_store::BlockSource;
 use tokio::time::timeout;
 
 use crate::ordering::{MissingBlock, list_chain};
@@ -12,7 +13,6 @@ use crate::port::permit::Permit;
 use crate::port::receipt_room::ReceiptRoom;
 use crate::port::rejection::Rejection;
 use crate::port::shared::Services;
-use crate::port::storage::off_runtime;
 
 /// A page ends early once the disk has been read for this long.
 const LISTING_TIME: Duration = Duration::from_millis(250);
@@ -28,21 +28,24 @@ pub async fn chain(
     permit: &Permit,
     query: ChainQuery,
 ) -> Result<Option<ChainPage>, Rejection> {
-    let (turn, shared) = (permit.turn_to_list().await, services.clone());
-    let list = move || {
-        let verifier = shared.epochs.verifier();
-        let (_turn, start) = (turn, Instant::now());
-        let mut batches = list_chain(&shared.order.store, &*verifier, query);
+    let verifier = services.epochs.verifier();
+    let list = move |blocks: &dyn BlockSource| {
+        let (mut batches, start) = (list_chain(blocks, &*verifier, query), Instant::now());
         let newest = batches.next().transpose()?;
         let earlier = batches.map_while(Result::ok).take_while(|_| start.elapsed() < LISTING_TIME);
         Ok(newest.map(|newest| (newest, Vec::from_iter(earlier))))
     };
+    let (turn, at_hand) = (permit.turn_to_list().await, list.clone());
+    let mut page = services.log.on_blocks(false, move |it| (at_hand(it), turn).0).await?;
+    if page.is_err() && services.order.store.archived_below() > Slot(0) {
+        // It has given up its turn, for which the client's other accounts may be waiting.
+        let from_archive = timeout(ORDER_TIMEOUT, services.log.on_blocks(true, list)).await;
+        page = from_archive.unwrap_or(Ok(Err(MissingBlock)))?;
+    }
     let missing = |MissingBlock| {
         Rejection::Unavailable("this validator is still fetching a block of that chain".into())
     };
-    let Some((newest, earlier)) = off_runtime(list).await?.map_err(missing)? else {
-        return Ok(None);
-    };
+    let Some((newest, earlier)) = page.map_err(missing)? else { return Ok(None) };
     let newest = in_time(newest.slot, services.order.slot(newest.slot, permit)).await?;
     Ok(Some(ChainPage { newest, earlier }))
 }

@@ -9,14 +9,17 @@ use futures::future::join_all;
 use reqwest::StatusCode;
 use tidelog_api::Status;
 use tidelog_client::{Client, Read, Select};
-use tidelog_core::{Position, ValidatorId};
+use tidelog_core::{Account, ChainQuery, CountedBatch, Digest, Position, Slot, ValidatorId, codec};
+use tidelog_node::Config;
+use tidelog_protocol::retrieval::Evidence;
+use tidelog_store::{Accused, FolderArchive, FolderDisk, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{sleep, timeout};
 
 use super::http::{get, json};
 use super::paying::{current_positions, paid_to, with_payer};
 use super::topics::{of_topic, pay};
-use crate::cluster::{Cluster, LONG, eventually, read};
+use crate::cluster::{Cluster, LONG, eventually, read, save};
 use crate::slow_disk::{Access, before_each};
 
 /// More than the port has threads, and fewer than would fill an open port's budget for answers.
@@ -48,12 +51,17 @@ struct Hang {
 impl Hang {
     /// Restarts the validator, so that it has nothing in memory.
     async fn begin(cluster: &mut Cluster) -> Self {
+        Self::of("archive/log/", cluster).await
+    }
+
+    /// The same for another `folder` of the archive.
+    async fn of(folder: &'static str, cluster: &mut Cluster) -> Self {
         cluster.stop(0);
         let gate = Arc::<RwLock<()>>::default();
         let hang = Self { _gate: gate.clone().write_owned().await, reads: Arc::default() };
         let reads = hang.reads.clone();
         let hooks = before_each(move |access, path| {
-            if access == Access::Read && path.starts_with("archive/log/") {
+            if access == Access::Read && path.starts_with(folder) {
                 reads.fetch_add((thread::current().name() == Some("port")).into(), SeqCst);
                 drop(futures::executor::block_on(gate.read()));
             }
@@ -114,6 +122,79 @@ async fn nor_do_readers_of_the_whole_log_hold_up_receipts_or_other_reads() {
     };
     hang.spares(late, punctual).await;
     assert_eq!(get(&cluster, "/v1/log?limit=1").await.status(), StatusCode::OK);
+}
+
+/// Gives the stopped validator 0 a proof against the owner of `slot`.
+fn accuse(cluster: &Cluster, slot: Slot) {
+    let settings = Config::load(cluster.config_file(0)).unwrap().store_settings();
+    let disk = Arc::new(FolderDisk::open(&cluster.data_folder(0)).unwrap());
+    let archive = Arc::new(FolderArchive::new(disk.clone()));
+    let (store, _) = Store::open(disk, archive, settings).unwrap();
+    let header = *store.blocks().containing(slot).unwrap().unwrap().header(slot).unwrap();
+    let evidence = codec::encode(&Evidence { slot, header, chunks: Vec::new() });
+    assert!(store.keep_evidence(Accused { seat: header.lane, epoch: 0 }, &evidence).unwrap());
+}
+
+/// Validator 0 has had a new disk, caught a liar and carried an account's last payment. All that is
+/// so long ago that the blocks are in its archive.
+#[tokio::test]
+async fn no_start_payment_poll_or_recent_read_waits_for_archived_blocks() {
+    let mut cluster = with_payer(None);
+    for id in 0..4 {
+        cluster.stop(id);
+        let config = fs::read_to_string(cluster.config_file(id)).unwrap();
+        let quick = "[ordering]\nbatch_interval_ms = 1\nblock_interval_ms = 1\nvote_delay_ms = 0\n";
+        let config = config.replace("[limits]", &format!("{quick}[limits]\nblocks_mb = 1"));
+        fs::write(cluster.config_file(id), config).unwrap();
+    }
+    fs::remove_dir_all(cluster.data_folder(0)).unwrap();
+    (0..4).for_each(|id| cluster.run(id));
+    let old = pay(&cluster, 1, 1, 100).await[0];
+    let (client, moved) = (cluster.pinned(0), cluster.data_folder(0).join("blocks/0000000002"));
+    let has_moved = || cluster.data_folder(0).join("archive/blocks").exists() && !moved.exists();
+    let grow = async |id| {
+        let client = cluster.pinned(id);
+        while !has_moved() {
+            save(&client, &[rand::random::<u64>().to_string().into()]).await;
+        }
+    };
+    join_all((1..4).map(grow)).await;
+    let (chains, me) = (client.chains(), ValidatorId(0));
+    let whole = ChainQuery { account: Account(0), below: None, known: Digest::ZERO, limit: 10 };
+    let newest_of = async |query| {
+        let page = eventually(async || chains.list(me, query).await.ok()?).await;
+        CountedBatch::of(&page.newest).unwrap()
+    };
+    let newest = newest_of(whole).await;
+    let known = ChainQuery { known: newest.after(&*cluster.committee), ..whole };
+    cluster.stop(0);
+    accuse(&cluster, old.slot);
+
+    let hang = Hang::of("archive/", &mut cluster).await;
+    let receipt = format!("/v1/receipts/{}/{}", old.slot, old.index);
+    let wait_for_ever = async |turn: usize| loop {
+        match turn % 2 {
+            0 => assert!(chains.list(me, whole).await.is_err()),
+            _ => assert_ne!(get(&cluster, &receipt).await.status(), StatusCode::OK),
+        }
+    };
+    let late = join_all((0..2 * READERS).map(wait_for_ever));
+    let punctual = async {
+        let polls = (0..READERS).map(|_| eventually(async || chains.list(me, known).await.ok()));
+        assert!(join_all(polls).await.iter().all(Option::is_none));
+        let new = pay_and_read(&cluster, &client).await;
+        assert_eq!(newest_of(known).await.slot, new.slot);
+        // The download is a moment behind each new block.
+        let poll = async || {
+            for _ in 0..200 {
+                let answer = get(&cluster, "/v1/log?from=1000000").await;
+                assert_eq!(answer.status(), StatusCode::OK, "{}", json(answer).await);
+            }
+        };
+        tokio::join!(poll(), pay(&cluster, 1, 500, 10_000));
+    };
+    hang.spares(late, punctual).await;
+    eventually(async || get(&cluster, &receipt).await.error_for_status().ok()).await;
 }
 
 #[tokio::test]
