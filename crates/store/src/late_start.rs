@@ -68,6 +68,14 @@ impl Store {
         Ok(None)
     }
 
+    /// That run, and all that may be fetched beside it.
+    pub fn wanted_runs_of_blocks(&self) -> Result<Vec<Range<BlockNumber>>> {
+        match self.wanted_blocks()? {
+            Some(_) if !self.awaits_log_start() => Ok(self.blocks().gaps()),
+            first => Ok(Vec::from_iter(first)),
+        }
+    }
+
     /// Begins the whole log, once the block is there that says where.
     pub(crate) fn find_log_start(&self) -> Result<()> {
         if !self.awaits_log_start() {

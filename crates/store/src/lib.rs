@@ -115,4 +115,5 @@ pub use shard_fsck::{ShardInspection, fsck_shard};
 pub use store::Store;
 pub use tidelog_files as durable;
 pub use turns::{AnyTime, Turns};
+pub use wanted::OwedBatch;
 pub use witness::{Lineage, Marked, Witness};

@@ -1,10 +1,11 @@
 //! Working off the [shares](crate::share) that the validator owes (rule S7).
 //!
 //! Each owed slot is on the list of losses, and leaves it only when a share has been read from where it
-//! will stay. Maintenance goes through the newest of them: those are the likeliest to be
-//! asked for, and their blocks are the first to be back. Those that neither the whole log, the chunk
-//! store nor the archive makes up for are *wanted*. Retrieval fetches them, and they go to the
-//! archive in packs.
+//! will stay. Maintenance sweeps through those whose blocks it has, from new to old, and then begins
+//! again with the newest. A sweep leaves few runs on the list, also while blocks are backfilled from
+//! the other end. The slots that neither the whole log, the chunk store nor the archive makes up for
+//! are *wanted*. Retrieval fetches their shares, which go to the archive in packs, and each that has
+//! come makes room for the next.
 
 use std::{ops::Range, sync::Arc};
 
@@ -16,12 +17,12 @@ use crate::{
         name::Section,
         upload::{PACK_BYTES, Upload},
     },
-    format::Draft,
+    format::{Draft, Runs},
     share::ShareFrame,
-    wanted::BYTES_AT_ONCE,
+    wanted::{BYTES_AT_ONCE, OwedBatch},
 };
 
-/// How many owed slots are worked on at a time.
+/// How many slots are wanted at a time, and how many more one step looks at.
 const SLOTS_AT_ONCE: usize = 4096;
 /// For how many steps shares wait for others to fill their pack. A step takes 100 ms.
 const STEPS_TO_FILL_A_PACK: u32 = 20;
@@ -45,13 +46,18 @@ impl Store {
         state.wanted().collect()
     }
 
+    /// The batch at `slot`, if its share is wanted. It waits for no disk.
+    pub fn wanted_batch(&self, slot: Slot) -> Option<OwedBatch> {
+        self.restoring.0.lock().wanted.get(&slot).copied()
+    }
+
     /// Takes the share of `slot`, if it is wanted: the own chunk with both paths, or k chunks that give
     /// the verdict. It waits for no disk, and the slot stays owed until maintenance has stored the share.
     pub fn keep_share(&self, slot: Slot, chunks: Vec<(ValidatorId, Chunk)>) {
         let own = self.settings.me.chunk_under(self.sizes().at(slot));
         let mut state = self.restoring.0.lock();
         if state.fetched_bytes < 2 * BYTES_AT_ONCE
-            && let Some(header) = state.wanted.remove(&slot)
+            && let Some(OwedBatch { header, .. }) = state.wanted.remove(&slot)
         {
             let frame = ShareFrame::new(own, header, chunks);
             state.fetched_bytes += Draft::size_of(&frame);
@@ -75,13 +81,14 @@ impl Store {
         self.packs.put(&Upload::of(Section::Spilled, &frames))?;
         let mut state = self.restoring.0.lock();
         state.fetched.retain(|slot, _| !frames.contains_key(slot));
+        state.put.extend(frames.iter().map(|(slot, frame)| (*slot, frame.header())));
         (state.fetched_bytes, state.steps_since_put) = (state.fetched_bytes - bytes, 0);
         drop(state);
         // If this fails, the review saves it before it relies on a pack.
         self.packs.catalogue.save().map(|_| true)
     }
 
-    /// Takes the newest owed slots off the list if their shares are there, and says whether there were
+    /// Takes some owed slots off the list if their shares are there, and says whether there were
     /// any. The others are wanted.
     pub(crate) fn review_owed_shares(&self) -> Result<bool> {
         // This comes first, since the log can grow over blocks that the search has found missing.
@@ -100,58 +107,92 @@ impl Store {
         state.left_to_log = left_to_log;
         state.steps_since_look = (state.steps_since_look + 1) % STEPS_BETWEEN_LOOKS;
         let looks_again = state.steps_since_look == 0;
+        let wanted = Vec::from_iter(state.wanted.iter().map(|(slot, it)| (*slot, it.header)));
+        let put = std::mem::take(&mut state.put);
         drop(state);
 
-        // A slot that no block has given out yet must not hold up the older ones.
-        let end = self.blocks().newest()?.map_or(Slot(0), |it| it.block.end_slot()).max(retrieved);
-        lists.iter().try_fold(false, |struck_any, owed| {
-            let newest_first = owed.iter().flat_map(|run| run.start..run.end.min(end.0)).rev();
-            Ok(self.review(newest_first.map(Slot), looks_again)? || struck_any)
-        })
-    }
-
-    fn review(&self, owed: impl Iterator<Item = Slot>, looks_again: bool) -> Result<bool> {
-        let (mut block, mut bytes, mut struck_any) = (None::<Arc<FullBlock>>, 0, false);
-        for slot in owed.take(SLOTS_AT_ONCE) {
-            let mut has_share = self.log().can_encode(slot)?;
-            if !has_share {
-                if !block.as_ref().is_some_and(|full| full.block.contains(slot)) {
-                    block = self.blocks().containing(slot)?;
-                }
-                let Some(header) = block.as_ref().and_then(|full| full.header(slot)) else { break };
-                has_share = self.look_for_share(slot, header, looks_again);
-                bytes += chunk_size(self.sizes().at(slot), header.length) as u64;
+        let holds = |slot, header| self.holdings().holds_share(slot, &header).unwrap_or(false);
+        let mut struck_any = false;
+        for (slot, header) in put {
+            struck_any |= self.strike_share_if(holds(slot, header), slot);
+        }
+        for (slot, header) in wanted {
+            let is_held = self.log().can_encode(slot)? || looks_again && holds(slot, header);
+            struck_any |= self.strike_share_if(is_held, slot);
+        }
+        for (list, mut owed) in lists.into_iter().enumerate() {
+            // A slot that no block has given out yet must not hold up the older ones.
+            if !owed.is_empty() {
+                let newest = self.blocks().newest()?.map_or(Slot(0), |it| it.block.end_slot());
+                owed.remove(newest.max(retrieved).0..u64::MAX);
             }
-            if has_share {
-                let edition = self.packs.catalogue.saved_edition();
-                self.losses.strike(|lost| {
-                    lost.shares.remove(slot.0..slot.next().0);
-                    lost.edition = lost.edition.max(edition);
-                });
-                self.restoring.0.lock().wanted.remove(&slot);
-                struck_any = true;
-            }
-            if bytes >= BYTES_AT_ONCE {
-                break;
-            }
+            struck_any |= self.sweep(list, owed)?;
         }
         Ok(struck_any)
     }
 
-    /// Whether the share of `slot` is stored. If it surely is not, it is wanted.
-    fn look_for_share(&self, slot: Slot, header: &Header, looks_again: bool) -> bool {
+    fn strike_share_if(&self, is_held: bool, slot: Slot) -> bool {
+        let is_owed = is_held && self.losses.look(|lost| lost.shares.contains(&slot.0));
+        if is_owed {
+            let edition = self.packs.catalogue.saved_edition();
+            self.losses.strike(|lost| {
+                lost.shares.remove(slot.0..slot.next().0);
+                lost.edition = lost.edition.max(edition);
+            });
+            self.restoring.0.lock().wanted.remove(&slot);
+        }
+        is_owed
+    }
+
+    /// Looks at the next slots of those that are `owed` on this `list`, while there is room to want
+    /// them. Says whether it has struck any off.
+    fn sweep(&self, list: usize, mut owed: Runs) -> Result<bool> {
+        let sizes = self.sizes();
+        let size_of = |slot, header: &Header| chunk_size(sizes.at(slot), header.length) as u64;
         let state = self.restoring.0.lock();
-        let was_wanted = state.wanted.contains_key(&slot);
-        if state.fetched.contains_key(&slot) || was_wanted && !looks_again {
-            return false;
+        let (mut count, mut bytes) = (0, 0);
+        for (slot, batch) in state.wanted.iter().filter(|(slot, _)| owed.contains(&slot.0)) {
+            (count, bytes) = (count + 1, bytes + size_of(*slot, &batch.header));
         }
+        let begun = state.wanted.keys().chain(state.fetched.keys()).map(|it| it.0..it.0 + 1);
+        begun.for_each(|run| owed.remove(run));
+        self.losses.look(|lost| {
+            let struck = Vec::from_iter(owed.iter().flat_map(|run| lost.shares.gaps(run)));
+            struck.into_iter().for_each(|run| owed.remove(run));
+        });
+        let mut end = state.reviewed_from[list].unwrap_or(u64::MAX);
         drop(state);
-        let held = self.holdings().holds_share(slot, header);
-        // A share that cannot be read now is not wanted again, or it would be fetched without end.
-        if !was_wanted && matches!(held, Ok(false)) {
-            self.restoring.0.lock().wanted.insert(slot, *header);
+
+        let (mut block, mut struck_any) = (None::<Arc<FullBlock>>, false);
+        while count < SLOTS_AT_ONCE && bytes < BYTES_AT_ONCE {
+            let below = owed.overlapping(0..end.max(1)).next_back().filter(|run| run.start < end);
+            let next = below.map(|run| run.end.min(end)).or(owed.last().map(|run| run.end));
+            let Some(slot) = next.map(|end| Slot(end - 1)) else { break };
+            owed.remove(slot.0..slot.next().0);
+            (end, count) = (slot.0, count + 1);
+            if self.strike_share_if(self.log().can_encode(slot)?, slot) {
+                struck_any = true;
+                continue;
+            }
+            if !block.as_ref().is_some_and(|full| full.block.contains(slot)) {
+                block = self.blocks().containing(slot)?;
+            }
+            let Some(batch) = block.as_ref().and_then(|full| OwedBatch::of(full, slot)) else {
+                // What the log has of these slots is looked at when their blocks are back.
+                owed.remove(self.blocks().held_end_before(slot)?.0..slot.next().0);
+                count -= 1;
+                continue;
+            };
+            bytes += size_of(slot, &batch.header);
+            match self.holdings().holds_share(slot, &batch.header) {
+                Ok(false) => _ = self.restoring.0.lock().wanted.insert(slot, batch),
+                // A share that cannot be read now is not wanted again, or it would be fetched
+                // without end.
+                held => struck_any |= self.strike_share_if(held.is_ok(), slot),
+            }
         }
-        held.unwrap_or(false)
+        self.restoring.0.lock().reviewed_from[list] = (!owed.is_empty()).then_some(end);
+        Ok(struck_any)
     }
 
     /// The slots that the whole log is about to download or adopt. A clean one then needs no other share.

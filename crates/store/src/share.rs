@@ -33,6 +33,10 @@ impl ShareFrame {
         }
     }
 
+    pub fn header(&self) -> Header {
+        self.own.header
+    }
+
     /// Its k chunks, if it is a full share, and of the `ordered` batch where that is known.
     pub fn into_full_share(self, ordered: Option<&Header>) -> Option<Vec<(ValidatorId, Chunk)>> {
         let fits = ordered.is_none_or(|header| *header == self.own.header);

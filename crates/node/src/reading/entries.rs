@@ -1,6 +1,7 @@
 //! A judged slot as retrieval has it, and as the stores have it.
 
-use tidelog_core::Batch;
+use bytes::Bytes;
+use tidelog_core::{Batch, Chunk, Encoding, Header, Thresholds, ValidatorId};
 use tidelog_protocol::retrieval::{Entry, Evidence};
 use tidelog_store::LogEntry;
 
@@ -15,6 +16,22 @@ pub(super) fn log_entry(entry: &Entry) -> LogEntry {
         chunks,
         outline: entry.outline.clone(),
     }
+}
+
+/// The batch, unless it is known to be unclean.
+pub(super) fn clean_bytes(LogEntry { leaf, recoding, bytes, .. }: LogEntry) -> Option<Bytes> {
+    (leaf.contents.is_some() && recoding.is_none()).then_some(bytes)
+}
+
+/// The chunk of `seat` with both paths, if the clean `batch` codes to both roots of its header (rule S7).
+pub(super) fn share_of(
+    seat: ValidatorId,
+    code: Thresholds,
+    header: &Header,
+    batch: &Bytes,
+) -> Option<Chunk> {
+    let encoding = Encoding::of(code, batch);
+    (encoding.commitment().prints == header.prints).then(|| encoding.chunk(code.chunk_of(seat)))
 }
 
 /// `None` if the bytes of a valid batch are not framed as its header says.

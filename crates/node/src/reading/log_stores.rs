@@ -20,10 +20,10 @@ use tidelog_protocol::wire::retrieval::{
     Answer, BatchName, Form, Holding, Question, Recoded, share_weight,
 };
 use tidelog_protocol::{Summary, VotingState};
-use tidelog_store::{Accused, AtHand, BlockSource, Error, Held, Judged, LogEntry, Store};
+use tidelog_store::{Accused, AtHand, BlockSource, Error, Held, Judged, OwedBatch, Store};
 
 use super::archive_cost::{ArchiveCost, waits_for_archive};
-use super::entries::{entry_of, log_entry};
+use super::entries::{clean_bytes, entry_of, log_entry, share_of};
 
 /// How far repairs may take the whole log over its budget. Those that began while it had room fit, and are not
 /// downloaded in vain. Repairs that readers have begun would go on however full it is.
@@ -371,9 +371,7 @@ impl LogStores {
     fn code_share(&self, seat: ValidatorId, slot: Slot, header: &Header) -> Option<Chunk> {
         let bytes =
             self.store.sizes().largest().contains(seat).then(|| self.whole(slot, header))??;
-        let code = self.code(slot);
-        let encoding = Encoding::of(code, &bytes);
-        (encoding.commitment().prints == header.prints).then(|| encoding.chunk(code.chunk_of(seat)))
+        share_of(seat, self.code(slot), header, &bytes)
     }
 
     /// The k chunks by which it has found that the batch `is_unclean`, or else those of its full share (rule H10).
@@ -394,9 +392,7 @@ impl LogStores {
     /// The batch, unless it is known to be unclean.
     fn whole(&self, slot: Slot, header: &Header) -> Option<Bytes> {
         match or_later(self.store.log().read(slot)) {
-            Some(Held::Whole(LogEntry { leaf, recoding, bytes, .. })) => {
-                (leaf.contents.is_some() && recoding.is_none()).then_some(bytes)
-            }
+            Some(Held::Whole(entry)) => clean_bytes(entry),
             _ => (self.me == header.lane.into())
                 .then(|| or_later(self.store.own_batch(&header.root)))?,
         }
@@ -512,6 +508,10 @@ impl Storage for LogStores {
         or_later(self.store.wanted_blocks())
     }
 
+    fn gaps(&self) -> Vec<Range<BlockNumber>> {
+        self.store.wanted_runs_of_blocks().unwrap_or_default()
+    }
+
     fn durable(&self) -> Slot {
         self.store.log().len()
     }
@@ -524,6 +524,11 @@ impl Storage for LogStores {
 
     fn wanted_shares(&self) -> Vec<(Slot, Header)> {
         self.store.wanted_shares()
+    }
+
+    fn wanted_batch(&self, slot: Slot) -> Option<(Ordered, Thresholds)> {
+        let OwedBatch { header, kind, time, epoch, code } = self.store.wanted_batch(slot)?;
+        Some((Ordered { slot, header, kind, time, epoch }, code))
     }
 
     fn first_slot(&self) -> Slot {

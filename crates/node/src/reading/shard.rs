@@ -20,6 +20,8 @@ use super::threads::{Threads, keeping_threads};
 
 /// They list slots for the coordinator, and so may wait for the archive.
 const SURVEYING_THREADS: usize = 2;
+/// They code the chunks that validators have lost, and may wait for the archive too.
+const SERVING_THREADS: usize = 2;
 
 /// A running shard. Dropping this stops it, and waits until it has let go of its store.
 pub(crate) struct Shard {
@@ -50,6 +52,7 @@ impl Shard {
         };
         let keeping = pool("keeping", keeping_threads(Peer::Mirror(me)))?;
         let surveying = pool("surveying", SURVEYING_THREADS)?;
+        let serving = pool("serving", SERVING_THREADS)?;
         let maintained = stores.clone();
         threads.maintain(move || maintained.store.maintain())?;
         let surveyed = stores.clone();
@@ -75,6 +78,7 @@ impl Shard {
                 stores: stores.clone(),
                 keeping,
                 surveying,
+                serving,
                 _threads: threads,
             }),
         };
@@ -96,6 +100,7 @@ struct Workers {
     stores: Arc<ShardStores>,
     keeping: Sender<Job>,
     surveying: Sender<Job>,
+    serving: Sender<Job>,
     /// Last, so that the queues are closed before the threads are waited for.
     _threads: Threads,
 }
@@ -106,9 +111,13 @@ impl Host for Workers {
     }
 
     fn give(&self, job: Job) {
-        let is_survey = matches!(job.task(), Task::Survey(..));
+        let queue = match job.task() {
+            Task::Survey(..) => &self.surveying,
+            Task::Serve(..) => &self.serving,
+            _ => &self.keeping,
+        };
         // The workers outlive their queue.
-        _ = if is_survey { &self.surveying } else { &self.keeping }.send(job);
+        _ = queue.send(job);
     }
 
     fn publish(&self, event: Event) {

@@ -9,16 +9,18 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tidelog_api::{State, Status};
-use tidelog_core::{BlockNumber, Digest, Epoch, FullBlock, Peer, Slot, TopicIndex, TopicProof};
+use tidelog_core::{
+    BlockNumber, Digest, Epoch, FullBlock, Peer, Sizes, Slot, TopicIndex, TopicProof, ValidatorId,
+};
 use tidelog_protocol::retrieval::{Entry, Event, Outcome, Storage, Task};
 use tidelog_protocol::wire::dealing::{Progress, SURVEY_SLOTS, Standing};
-use tidelog_protocol::wire::retrieval::{Answer, Holding};
+use tidelog_protocol::wire::retrieval::{Answer, Holding, Question, share_weight};
 use tidelog_store::{LogEntry, ShardStore};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::entries::{entry_of, log_entry};
+use super::entries::{clean_bytes, entry_of, log_entry, share_of};
 use crate::store_notes;
 
 /// While a write takes longer than this, the coordinator prefers other shards.
@@ -29,6 +31,9 @@ const RETRY: Duration = Duration::from_secs(2);
 const READING_THREADS: [usize; 2] = [4, 4];
 /// How long what is on the disk waits for the archive's part of an answer.
 const FOR_THE_ARCHIVE: Duration = Duration::from_millis(100);
+/// After this time, the rest of a request for shares is said to be missing. That bounds what a
+/// request can cost in reads of the archive (rule R9).
+const CODING_TIME: Duration = Duration::from_millis(1500);
 /// A coordinator says something ten times a second.
 const SILENCE: Duration = Duration::from_secs(6);
 
@@ -64,6 +69,7 @@ type Findings = (Vec<(Slot, Found)>, Search);
 struct Notes {
     /// The first slot of each epoch but the first.
     epoch_starts: Vec<Slot>,
+    sizes: Option<Sizes>,
     /// When each write that is under way began, by its first slot.
     writes: BTreeMap<Slot, Instant>,
     /// Why the last write failed, if it did, and when.
@@ -92,7 +98,9 @@ impl ShardStores {
     pub(super) fn enter(&self, epoch: &Epoch) {
         self.store.learn_sizes(epoch.verifier.sizes());
         let starts = epoch.handovers.iter().map(|it| it.proof.block.end_slot());
-        self.notes.lock().epoch_starts = starts.collect();
+        let mut notes = self.notes.lock();
+        (notes.epoch_starts, notes.sizes) =
+            (starts.collect(), Some(epoch.verifier.sizes().clone()));
     }
 
     pub(super) fn perform(&self, task: Task) -> Outcome {
@@ -104,9 +112,7 @@ impl ShardStores {
             Task::LookUp(wanted) => {
                 let whole = |slot| {
                     let stored = (!self.store.needs_archive(slot)).then(|| self.store.read(slot));
-                    let stored = stored?.ok()??;
-                    (stored.leaf.contents.is_some() && stored.recoding.is_none())
-                        .then_some(Holding::Whole(stored.bytes))
+                    clean_bytes(stored?.ok()??).map(Holding::Whole)
                 };
                 let look_up = |(slot, _)| (slot, whole(slot).unwrap_or(Holding::Missing));
                 Outcome::LookedUp(wanted.into_iter().map(look_up).collect())
@@ -123,11 +129,38 @@ impl ShardStores {
                     Err(_) => Outcome::Surveyed(Range::default(), Vec::new(), false),
                 }
             }
+            Task::Serve(peer, Question::Shares { seat, slots, bytes }) => {
+                Outcome::Served(peer, self.shares(seat, slots, bytes as usize))
+            }
             Task::Serve(peer, _) => Outcome::Served(peer, Answer::Nothing),
             Task::Append(_) | Task::KeepShares(_) | Task::Backfill(_) | Task::FindBare(_) => {
                 unreachable!("a shard has no blocks, no shares and no prefix")
             }
         }
+    }
+
+    /// The chunks of `seat` in those of `slots` that it has, in an answer of so many `bytes` (rule S7).
+    fn shares(&self, seat: ValidatorId, slots: Vec<Slot>, bytes: usize) -> Answer {
+        let sizes = self.notes.lock().sizes.clone().filter(|it| it.largest().contains(seat));
+        // Each slot takes a byte even if it is missing, which its weight includes.
+        let Some((sizes, mut room)) = sizes.zip(bytes.checked_sub(slots.len())) else {
+            return Answer::Nothing;
+        };
+        let mut end = Instant::now() + CODING_TIME;
+        let share = |slot| {
+            // The catalogue tells without a listing whether the slot is here.
+            (Instant::now() < end).then(|| self.store.leaf(slot).ok()?)??;
+            let stored = self.store.read(slot).ok()??;
+            let (code, header) = (sizes.at(slot), stored.header);
+            let Some(left) = room.checked_sub(share_weight(code, &header) - 1) else {
+                end = Instant::now();
+                return None;
+            };
+            room = left;
+            share_of(seat, code, &header, &clean_bytes(stored)?)
+        };
+        let shares = slots.into_iter().map(share);
+        Answer::Holdings(shares.map(|it| it.map_or(Holding::Missing, Holding::Chunk)).collect())
     }
 
     /// Says whether all `entries` are durable.

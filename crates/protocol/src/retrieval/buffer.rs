@@ -197,7 +197,7 @@ impl DownloadBuffer {
         storage: &dyn Storage,
     ) -> Vec<(Slot, Header)> {
         let room = if self.has_room_to_recall() { ONE_RECALL_BYTES } else { 0 };
-        let end = if claim == Claim::Share { slots.end } else { slots.end.min(self.retrieved) };
+        let end = slots.end.min(self.retrieved);
         let (new, used) = self.enter(slots.start..end, (room, room), claim, storage);
         self.recalled_bytes += used;
         debug_assert!(self.recalled_bytes <= RECALL_BYTES, "recalled slots exceed their budget");
@@ -288,22 +288,19 @@ impl DownloadBuffer {
     /// Takes in the unclean batch at `slot` again, for its chunks, unless that is under way or there
     /// is no room.
     pub fn recall_evidence(&mut self, slot: Slot, storage: &dyn Storage) -> Option<Header> {
-        self.recall_chunks(Claim::Evidence, slot, Chunks::unclean(), storage)
+        self.recall_as(Claim::Evidence, slot..slot.next(), storage).pop()?;
+        self.gather_for_evidence(slot, Chunks::unclean())
     }
 
     /// The same for any ordered batch whose share is to be made.
     pub fn recall_share(&mut self, slot: Slot, storage: &dyn Storage) -> Option<Header> {
-        self.recall_chunks(Claim::Share, slot, Chunks::default(), storage)
+        let is_due = self.has_room_to_recall() && !self.slots.contains_key(&slot);
+        let (batch, code) = is_due.then(|| storage.wanted_batch(slot))??;
+        self.recalled_bytes += self.insert(batch, code, Claim::Share, ONE_RECALL_BYTES)?;
+        self.gather_for_evidence(slot, Chunks::default())
     }
 
-    fn recall_chunks(
-        &mut self,
-        claim: Claim,
-        slot: Slot,
-        pass: Chunks,
-        storage: &dyn Storage,
-    ) -> Option<Header> {
-        self.recall_as(claim, slot..slot.next(), storage).pop()?;
+    fn gather_for_evidence(&mut self, slot: Slot, pass: Chunks) -> Option<Header> {
         let pass = pass.for_evidence(self.thresholds);
         let (header, _, chunks) = self.chunks(slot)?;
         *chunks = pass;

@@ -39,7 +39,7 @@ mod step;
 mod tests;
 mod ticket;
 
-pub(crate) use self::backfill::Backfill;
+pub(crate) use self::backfill::{Backfills, STRETCHES};
 pub(crate) use self::backlog::Backlog;
 pub use self::buffer::{
     BUFFER_BYTES, ONE_RECALL_BYTES, RECALL_BYTES, download_overhead, slot_bytes,

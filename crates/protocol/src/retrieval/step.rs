@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tidelog_core::{
     Ack, BlockNumber, Checkpoint, CheckpointProof, Chunk, Digest, Epoch, FullBlock, Header, Leaf,
-    NodeId, Peer, Slot, ValidatorId, ValidatorSet,
+    NodeId, Peer, Slot, Thresholds, ValidatorId, ValidatorSet,
 };
 
 use super::judge::{Entry, Gathered, Judgement};
@@ -231,6 +231,11 @@ pub trait Storage {
     /// The oldest run of blocks that is missing before the newest.
     fn first_gap(&self) -> Option<Range<BlockNumber>>;
 
+    /// That run, and any later ones that may be filled at the same time.
+    fn gaps(&self) -> Vec<Range<BlockNumber>> {
+        Vec::from_iter(self.first_gap())
+    }
+
     /// How many slots the whole log has. That falls when it is cut back.
     fn durable(&self) -> Slot;
 
@@ -240,6 +245,11 @@ pub trait Storage {
     /// Some of the slots whose shares are lost, with their headers (rule S7).
     fn wanted_shares(&self) -> Vec<(Slot, Header)> {
         Vec::new()
+    }
+
+    /// The batch at one of those slots, and its code. The stores know that without its block.
+    fn wanted_batch(&self, slot: Slot) -> Option<(Ordered, Thresholds)> {
+        self.block_of(slot).and_then(|full| Some((Ordered::of(&full, slot)?, full.code())))
     }
 
     /// Where the whole log begins, which only a mirror's may do later than at zero (rule U3).

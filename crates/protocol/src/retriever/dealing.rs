@@ -23,6 +23,7 @@ use crate::wire::retrieval::Message;
 impl Retriever {
     /// Begins to deal if this mirror has shards now, and goes back to downloading if it has none.
     pub(super) fn take_up_shards(&mut self, now: Duration) {
+        self.policy.handle_shards(&self.shards);
         let own = self.shards.iter().filter(|(_, mirror)| Peer::Mirror(**mirror) == self.me);
         let own = Vec::from_iter(own.map(|(shard, _)| *shard));
         if own.is_empty() == self.dealer.is_some() {

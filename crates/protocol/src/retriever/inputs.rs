@@ -62,7 +62,7 @@ impl Retriever {
             Input::NewHolders(seats) => {
                 for seat in seats.iter() {
                     self.buffer.forget_words_of(seat);
-                    self.backfill.forget_words_of(seat);
+                    self.backfill.0.iter_mut().for_each(|it| it.forget_words_of(seat));
                 }
             }
             Input::Shards(shards) => {
@@ -206,7 +206,9 @@ impl Retriever {
             Outcome::KeptShares(slots) => {
                 self.duties.iter_mut().for_each(|it| it.restoring.kept(&slots))
             }
-            Outcome::Backfilled(stored) => self.backfill.stored(now, ticket, stored),
+            Outcome::Backfilled(stored) => {
+                self.backfill.0.iter_mut().for_each(|it| it.stored(now, ticket, stored))
+            }
         }
     }
 }

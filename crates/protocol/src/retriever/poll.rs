@@ -6,11 +6,11 @@ use std::time::Duration;
 use tidelog_core::{Peer, Slot};
 
 use super::state::{Duties, Retriever};
-use crate::policy::parameters::retrieval::schedule::INSPECTION;
+use crate::policy::parameters::retrieval::schedule::{INSPECTION, MANY_SHARES, MORE_SHARES};
 use crate::policy::retrieval::Dealer;
-use crate::retrieval::{Check, Event, Step, Storage, Transfer};
+use crate::retrieval::{Check, Event, STRETCHES, Step, Storage, Transfer};
 use crate::timer::Timer;
-use crate::wire::retrieval::{Envelope, Message, Question, RequestId};
+use crate::wire::retrieval::{Answer, Envelope, Message, Question, RequestId};
 
 impl Retriever {
     pub(super) fn poll_all(&mut self, now: Duration, storage: &dyn Storage) -> Step {
@@ -25,6 +25,10 @@ impl Retriever {
             }
         }
         self.poll_recalls(now, storage);
+        if self.more_shares_at.is_some_and(|at| timer.reached(at)) {
+            self.inspect_duties(now, storage);
+            self.more_shares_at.inspect(|at| _ = timer.reached(*at));
+        }
         self.poll_shares(now, storage);
         self.poll_backfill(storage, timer);
         self.poll_downloads(storage, timer);
@@ -101,15 +105,17 @@ impl Retriever {
             },
             Question::Blocks { first, last } => {
                 let is_full = answer.has_all_blocks_that_fit(first);
-                let check = self.backfill.handle_blocks(last, answer, &mut self.step);
+                let Some(place) = self.backfill.place_of(last) else { return Check::Unchecked };
+                let check = self.backfill.0[place].handle_blocks(last, answer, &mut self.step);
                 if let (Check::Passed, Peer::Validator(seat)) = (&check, peer) {
-                    self.policy.handle_blocks(now, seat, is_full);
+                    self.policy.handle_blocks(now, place, seat, is_full);
                 }
                 check
             }
             Question::BlockHash(number) => {
-                if let Peer::Validator(seat) = peer {
-                    self.backfill.handle_hash(seat, number, answer);
+                if let (Peer::Validator(seat), Answer::BlockHash(_)) = (peer, &answer) {
+                    let searches = self.backfill.0.iter_mut();
+                    searches.for_each(|it| it.handle_hash(seat, number, answer.clone()));
                 }
                 Check::Unchecked
             }
@@ -161,7 +167,8 @@ impl Retriever {
     fn inspect_duties(&mut self, now: Duration, storage: &dyn Storage) {
         let Some(Duties { restoring, .. }) = &mut self.duties else { return };
         let unwanted = restoring.want(storage.wanted_shares());
-        self.policy.want_shares(restoring.wanted());
+        let is_busy = self.policy.want_shares(restoring.wanted()) >= MANY_SHARES;
+        self.more_shares_at = is_busy.then_some(now + MORE_SHARES);
         unwanted.into_iter().for_each(|slot| self.cancel_share(now, slot));
     }
 
@@ -213,13 +220,15 @@ impl Retriever {
     }
 
     fn poll_backfill(&mut self, storage: &dyn Storage, timer: &mut Timer) {
-        if let Some(number) = self.backfill.poll(storage, timer) {
-            self.policy.fetch_hash(timer.now, number);
-        }
-        if let Some(blocks) = self.backfill.wanted()
-            && !self.policy.fetch_blocks(blocks, timer)
-        {
-            self.backfill.retry_later(timer);
+        for place in 0..STRETCHES {
+            if let Some(number) = self.backfill.poll(place, storage, timer) {
+                self.policy.fetch_hash(timer.now, number);
+            }
+            if let Some(blocks) = self.backfill.0[place].wanted()
+                && !self.policy.fetch_blocks(place, blocks, timer)
+            {
+                self.backfill.0[place].retry_later(timer);
+            }
         }
     }
 

@@ -10,8 +10,8 @@ use tidelog_core::{NodeId, Peer, Quota, Signer, Sizes, Slot, Thresholds, Verifie
 use crate::policy::parameters::retrieval::{prefetch, schedule, search};
 use crate::policy::retrieval::{Action, Dealer, RetrievalPolicy};
 use crate::retrieval::{
-    Backfill, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals, Notices,
-    Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
+    Backfills, Backlog, CheckpointSigner, Checkpoints, DownloadBuffer, Holdings, Intervals,
+    Notices, Prefetched, Proofs, Requests, Restoring, Serving, Step, Task,
 };
 use crate::wire::Channel;
 use crate::wire::dealing::Report;
@@ -35,7 +35,7 @@ pub struct Retriever {
     pub(super) holdings: Holdings,
     pub(super) buffer: DownloadBuffer,
     pub(super) prefetched: Prefetched,
-    pub(super) backfill: Backfill,
+    pub(super) backfill: Backfills,
     pub(super) serving: Serving,
     pub(super) checkpoints: Checkpoints,
     pub(super) proofs: Proofs,
@@ -60,6 +60,8 @@ pub struct Retriever {
     /// Damage before this slot has had its turn, and waits for the next inspection.
     pub(super) repair_from: Slot,
     pub(super) inspect_at: Duration,
+    /// While many shares are wanted, when the stores are asked for more between two inspections.
+    pub(super) more_shares_at: Option<Duration>,
     /// How far all peers have been told that it has retrieved.
     pub(super) announced: Slot,
     pub(super) step: Step,
@@ -110,7 +112,7 @@ impl Retriever {
             holdings: Holdings::new(me, thresholds),
             buffer: DownloadBuffer::new(sizes.largest(), retrieved, schedule::APPEND_RETRY),
             prefetched: Prefetched::default(),
-            backfill: Backfill::new(thresholds, intervals),
+            backfill: Backfills::new(thresholds, intervals),
             serving: Serving::new(&sizes, schedule::BLOCK_LAG),
             checkpoints: Checkpoints::new(verifier, intervals),
             proofs: Proofs::default(),
@@ -126,6 +128,7 @@ impl Retriever {
             is_repair_due: false,
             repair_from: Slot(0),
             inspect_at: Duration::ZERO,
+            more_shares_at: None,
             announced: Default::default(),
             step: Step::default(),
             deadline: Duration::ZERO,

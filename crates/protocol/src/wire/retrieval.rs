@@ -142,7 +142,7 @@ pub enum Question {
         /// The slots, rising.
         #[serde(deserialize_with = "codec::at_most::<REQUEST_SLOTS, _, _>")]
         slots: Vec<Slot>,
-        /// Their [`share_weight`] together. The answer is no heavier.
+        /// Their [`share_weight`] together, or less for a shard, which has only some. The answer is no heavier.
         bytes: u32,
     },
     /// The own chunk of each of these batches, of which the peer has given [notice](Message::Notice).

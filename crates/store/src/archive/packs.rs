@@ -9,7 +9,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     num::NonZeroUsize,
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use lru::LruCache;
@@ -54,6 +54,8 @@ pub(super) struct Pack {
     pub frames: BTreeMap<Slot, Frame>,
     memory: u64,
     is_partly_unread: bool,
+    /// Whether its name would show the loss of any of its frames.
+    fits_its_name: OnceLock<bool>,
 }
 
 impl Pack {
@@ -239,8 +241,9 @@ impl Packs {
     ) -> Result<bool> {
         for (entry, is_known) in self.candidates(Section::Spilled, slot)? {
             let pack = self.pack(&entry)?;
-            if pack.value(slot).is_some_and(|value| fits(&value))
-                && entry.name().holds_to(&Vec::from_iter(pack.frames.keys().copied()))
+            let fits_name = || entry.name().holds_to(&Vec::from_iter(pack.frames.keys().copied()));
+            if pack.value(slot).is_some_and(|it| fits(&it))
+                && *pack.fits_its_name.get_or_init(fits_name)
             {
                 if !is_known {
                     self.catalogue.insert(&[entry])?;
@@ -418,7 +421,12 @@ impl Packs {
         }
         let memory = (file.map_or(0, |file| file.len()) + (1 + frames.len()) * 200) as u64;
         let frames = frames.into_iter().filter_map(|frame| Some((frame.value()?, frame)));
-        let pack = Arc::new(Pack { frames: frames.collect(), memory, is_partly_unread });
+        let pack = Arc::new(Pack {
+            frames: frames.collect(),
+            memory,
+            is_partly_unread,
+            ..Pack::default()
+        });
         let mut cached = self.cached.lock();
         if !cached.has_changed(changes, |it| *it == entry.path) {
             cached.packs.put(entry.path, pack.clone(), memory);

@@ -511,6 +511,17 @@ impl Blocks {
         Ok(self.get_within(BlockNumber(number), reach)?.filter(|full| full.block.contains(slot)))
     }
 
+    /// Where the slots end of the last held block before the gap that has `slot`.
+    pub(crate) fn held_end_before(&self, slot: Slot) -> Result<Slot> {
+        let lasts = Vec::from_iter(self.held.lock().iter().map(|run| run.end - 1));
+        for last in lasts.into_iter().rev() {
+            if let Some(row) = self.row(last, Reach::Archive)?.filter(|it| it.end_slot <= slot) {
+                return Ok(row.end_slot);
+            }
+        }
+        Ok(Slot(0))
+    }
+
     /// The newest block in the cache that begins no later than `slot`.
     fn last_cached_up_to(&self, slot: Slot) -> Option<Arc<FullBlock>> {
         let cache = self.cache.lock();

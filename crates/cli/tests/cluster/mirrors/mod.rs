@@ -6,6 +6,7 @@ mod old_logs;
 mod outages;
 pub mod payees;
 mod refusals;
+mod restoring;
 mod serving;
 mod shards;
 

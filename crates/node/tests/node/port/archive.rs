@@ -127,7 +127,7 @@ async fn nor_do_readers_of_the_whole_log_hold_up_receipts_or_other_reads() {
 /// Gives the stopped validator 0 a proof against the owner of `slot`.
 fn accuse(cluster: &Cluster, slot: Slot) {
     let settings = Config::load(cluster.config_file(0)).unwrap().store_settings();
-    let disk = Arc::new(FolderDisk::open(&cluster.data_folder(0)).unwrap());
+    let disk = Arc::new(FolderDisk::open(cluster.data_folder(0)).unwrap());
     let archive = Arc::new(FolderArchive::new(disk.clone()));
     let (store, _) = Store::open(disk, archive, settings).unwrap();
     let header = *store.blocks().containing(slot).unwrap().unwrap().header(slot).unwrap();

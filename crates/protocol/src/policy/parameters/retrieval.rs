@@ -164,6 +164,12 @@ pub mod helpers {
     pub const CODED_BYTES: usize = 8 << 20;
     /// A helper is sent no request while it owes this many, so that the last is not late.
     pub const REQUESTS: usize = 4;
+    /// A shard is first given room for so many times an even part of the shares that its mirror is asked for.
+    pub const UNEVEN: usize = 2;
+    /// How often the shards of one mirror are asked for a slot. All but the first time, each has room for all.
+    pub const TRIES_AT_SHARDS: usize = 2;
+    /// How often their timeout is doubled, since they have old batches in a bucket.
+    pub const PATIENCE_WITH_SHARDS: u32 = 3;
     /// The part of what is asked for ahead that may be shares. The rest is left to downloads and rebuilding.
     pub const PART_OF_AHEAD: f64 = 0.5;
 }
@@ -174,6 +180,9 @@ pub mod schedule {
 
     /// How often the stores are asked for gaps and damage, and peers are told of progress.
     pub const INSPECTION: Duration = Duration::from_secs(1);
+    /// They are asked for more lost shares after this time if they have just named this many new ones.
+    pub const MORE_SHARES: Duration = Duration::from_millis(200);
+    pub const MANY_SHARES: usize = 512;
     /// The pause after the whole log took nothing, so that a full disk is not hammered.
     pub const APPEND_RETRY: Duration = Duration::from_millis(250);
     /// How long a request may wait for a block that the asker saw first.

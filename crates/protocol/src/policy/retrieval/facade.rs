@@ -5,7 +5,7 @@ use std::mem;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidelog_core::{BlockNumber, Header, Peer, Sizes, Slot, ValidatorId, ValidatorSet};
+use tidelog_core::{BlockNumber, Header, NodeId, Peer, Sizes, Slot, ValidatorId, ValidatorSet};
 
 use super::downloads::Downloads;
 use super::fetches::{BlockFetch, LeafFetches};
@@ -24,7 +24,8 @@ pub struct RetrievalPolicy {
     sources: Sources,
     downloads: Downloads,
     prefetch: Prefetch,
-    blocks: BlockFetch,
+    /// One for each search, by its place.
+    blocks: BTreeMap<usize, BlockFetch>,
     leaves: LeafFetches,
     helpers: Helpers,
     recent: RecentBlocks,
@@ -38,7 +39,7 @@ impl RetrievalPolicy {
             sources: Sources::new(me, thresholds),
             downloads: Downloads::new(sizes.clone()),
             prefetch: Prefetch::new(thresholds),
-            blocks: BlockFetch::default(),
+            blocks: BTreeMap::new(),
             leaves: LeafFetches::default(),
             helpers: Helpers::new(me.chunk(), sizes.clone()),
             recent: RecentBlocks::default(),
@@ -68,6 +69,11 @@ impl RetrievalPolicy {
     /// The round trip to each validator, if it is connected.
     pub fn handle_round_trips(&mut self, round_trips: &[Option<Duration>]) {
         self.sources.handle_round_trips(round_trips);
+    }
+
+    /// The cluster has these shards, each with its coordinator.
+    pub fn handle_shards(&mut self, shards: &BTreeMap<NodeId, NodeId>) {
+        self.helpers.shards.clone_from(shards);
     }
 
     /// A new connection to `peer` is up, and all that was under way on the old one is lost.
@@ -189,9 +195,9 @@ impl RetrievalPolicy {
         }
     }
 
-    /// This validator's shares of these batches are wanted, and perhaps were before.
-    pub fn want_shares(&mut self, wanted: &BTreeMap<Slot, Header>) {
-        self.helpers.want(wanted);
+    /// This validator's shares of these batches are wanted, and perhaps were before. Returns how many were not.
+    pub fn want_shares(&mut self, wanted: &BTreeMap<Slot, Header>) -> usize {
+        self.helpers.want(wanted)
     }
 
     /// The share of `slot` is wanted no more.
@@ -219,9 +225,15 @@ impl RetrievalPolicy {
         }
     }
 
-    /// Goes on asking for the blocks from a first to a last. `false` once it has asked everybody.
-    pub fn fetch_blocks(&mut self, blocks: (BlockNumber, BlockNumber), timer: &mut Timer) -> bool {
-        self.blocks.poll(blocks, &mut self.sources, timer)
+    /// Goes on asking for the blocks from a first to a last, for the search at this `place`. `false`
+    /// once it has asked everybody.
+    pub fn fetch_blocks(
+        &mut self,
+        place: usize,
+        blocks: (BlockNumber, BlockNumber),
+        timer: &mut Timer,
+    ) -> bool {
+        self.blocks.entry(place).or_default().poll(blocks, &mut self.sources, timer)
     }
 
     /// Goes on asking for leaves, each given as its slot and its checkpoint's length and signers.
@@ -290,7 +302,9 @@ impl RetrievalPolicy {
                 (Question::Unordered { names, .. }, Some(seat)) => {
                     self.prefetch.report(time.end, seat, names, time.end - time.start)
                 }
-                (Question::Blocks { last, .. }, Some(seat)) => self.blocks.report(seat, *last, end),
+                (Question::Blocks { last, .. }, Some(seat)) => {
+                    self.blocks.values_mut().for_each(|it| it.report(seat, *last, end))
+                }
                 (Question::Leaf { slot, .. }, Some(seat)) => self.leaves.report(seat, *slot, end),
                 (Question::BlockHash(_), _) | (_, None) => {}
             }
@@ -310,9 +324,10 @@ impl RetrievalPolicy {
         self.helpers.handle_shares(from);
     }
 
-    /// An answer had blocks that were wanted. It `is_full` if they were all that fit.
-    pub fn handle_blocks(&mut self, now: Duration, from: ValidatorId, is_full: bool) {
-        self.blocks.got_blocks(now, from, is_full);
-        self.blocks.cancel(now, &mut self.sources);
+    /// An answer had blocks that the search at `place` wanted. It `is_full` if they were all that fit.
+    pub fn handle_blocks(&mut self, now: Duration, place: usize, from: ValidatorId, is_full: bool) {
+        let fetch = self.blocks.entry(place).or_default();
+        fetch.got_blocks(now, from, is_full);
+        fetch.cancel(now, &mut self.sources);
     }
 }

@@ -3,7 +3,7 @@
 //! In an outage timeouts grow to its length, and the peer whose turn it is may never come back. So one that
 //! has *stalled* keeps its request and all its time, but the next peer is asked meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -42,6 +42,8 @@ pub(super) struct BlockFetch {
     /// The peer that is being asked, and the newest block that it is asked for.
     awaited: Option<(ValidatorId, BlockNumber)>,
     asked_at: BTreeMap<ValidatorId, Duration>,
+    /// The newest block of each request that may be open, which tells those from other searches'.
+    asked_for: BTreeSet<BlockNumber>,
     /// The end of the pause between two rounds, while peers that have stalled may still answer.
     ask_after: Duration,
     patience: Patience,
@@ -57,7 +59,12 @@ impl BlockFetch {
         sources: &mut Sources,
         timer: &mut Timer,
     ) -> bool {
-        self.awaited.take_if(|(peer, _)| sources.has_stalled(*peer, is_for_blocks));
+        self.asked_for.insert(last);
+        let is_for_blocks = |it: &Question| is_among(&self.asked_for, it);
+        // A search that had this stretch before may have cancelled the request along with its own.
+        self.awaited.take_if(|(peer, _)| {
+            sources.has_stalled(*peer, is_for_blocks) || !sources.owes(*peer, is_for_blocks)
+        });
         if self.awaited.is_some() || !timer.reached(self.ask_after) {
             return true;
         }
@@ -82,6 +89,8 @@ impl BlockFetch {
 
     /// Cancels the requests that another's answer has made needless.
     pub fn cancel(&mut self, now: Duration, sources: &mut Sources) {
+        let asked_for = mem::take(&mut self.asked_for);
+        let is_for_blocks = |it: &Question| is_among(&asked_for, it);
         sources
             .validators()
             .for_each(|peer| sources.cancel(now, peer.into(), |it| !is_for_blocks(it)));
@@ -112,12 +121,14 @@ impl BlockFetch {
     /// The request to `peer` for the blocks up to `last` has ended.
     pub fn report(&mut self, peer: ValidatorId, last: BlockNumber, end: End) {
         self.awaited.take_if(|awaited| *awaited == (peer, last));
-        self.patience.report(end);
+        if self.asked_for.contains(&last) {
+            self.patience.report(end);
+        }
     }
 }
 
-fn is_for_blocks(question: &Question) -> bool {
-    matches!(question, Question::Blocks { .. })
+fn is_among(lasts: &BTreeSet<BlockNumber>, question: &Question) -> bool {
+    matches!(question, Question::Blocks { last, .. } if lasts.contains(last))
 }
 
 #[derive(Default)]
@@ -213,7 +224,7 @@ mod tests {
     }
 
     fn blocks(policy: &mut RetrievalPolicy, timer: &mut Timer) {
-        policy.fetch_blocks((BlockNumber(1), BlockNumber(2)), timer);
+        policy.fetch_blocks(0, (BlockNumber(1), BlockNumber(2)), timer);
     }
 
     fn leaf(policy: &mut RetrievalPolicy, timer: &mut Timer) {

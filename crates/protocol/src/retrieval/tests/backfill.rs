@@ -11,7 +11,7 @@ use tidelog_core::{
 };
 
 use super::{INTERVALS, SECOND, at, only, thresholds};
-use crate::retrieval::backfill::Backfill;
+use crate::retrieval::backfill::{Backfill, Backfills, STRETCHES};
 use crate::retrieval::requests::Check;
 use crate::retrieval::step::{Step, Storage, Task};
 use crate::wire::retrieval::Answer;
@@ -83,7 +83,7 @@ fn newest_wanted(backfill: &Backfill) -> Option<u64> {
 #[test]
 fn only_the_consistent_chain_below_the_anchor_is_stored_and_without_its_decisions() {
     let (mut backfill, mut step) = (backfill(), Step::default());
-    assert_eq!(backfill.poll(&Gap::before(4), &mut at(0)), None);
+    assert_eq!(backfill.poll(&Gap::before(4), &[], &mut at(0)), None);
     assert_eq!(newest_wanted(&backfill), Some(3));
     let mut answer =
         |last, blocks| backfill.handle_blocks(BlockNumber(last), Answer::Blocks(blocks), &mut step);
@@ -132,7 +132,7 @@ fn signed_chain() -> [FullBlock; 4] {
 fn a_block_with_false_marks_or_a_false_table_of_accounts_is_refused() {
     let [_, first, second, third] = signed_chain();
     let (mut backfill, mut step) = (backfill(), Step::default());
-    backfill.poll(&Gap(Some(third.clone()), 3), &mut at(0));
+    backfill.poll(&Gap(Some(third.clone()), 3), &[], &mut at(0));
     let mut answer = |blocks: [&FullBlock; 2]| {
         let blocks = Answer::Blocks(blocks.map(FullBlock::clone).into());
         backfill.handle_blocks(BlockNumber(2), blocks, &mut step)
@@ -169,7 +169,10 @@ fn a_block_with_false_marks_or_a_false_table_of_accounts_is_refused() {
 #[test]
 fn the_start_of_a_long_gap_is_anchored_by_f_plus_one_equal_hashes() {
     let (mut backfill, gap) = (backfill(), Gap::before(40));
-    assert_eq!([(); 2].map(|()| backfill.poll(&gap, &mut at(0))), [Some(BlockNumber(17)), None]);
+    assert_eq!(
+        [(); 2].map(|()| backfill.poll(&gap, &[], &mut at(0))),
+        [Some(BlockNumber(17)), None]
+    );
     let mut tell = |peers: Range<u16>, number, hash| {
         for peer in peers.map(ValidatorId) {
             backfill.handle_hash(peer, BlockNumber(number), Answer::BlockHash(hash));
@@ -186,8 +189,8 @@ fn the_start_of_a_long_gap_is_anchored_by_f_plus_one_equal_hashes() {
 #[test]
 fn if_the_peers_do_not_agree_the_block_after_the_gap_is_the_anchor() {
     let (mut backfill, gap) = (backfill(), Gap::before(40));
-    backfill.poll(&gap, &mut at(0));
-    backfill.poll(&gap, &mut at(1));
+    backfill.poll(&gap, &[], &mut at(0));
+    backfill.poll(&gap, &[], &mut at(1));
     assert_eq!(newest_wanted(&backfill), Some(39));
 }
 
@@ -206,16 +209,16 @@ fn after_any_failure_it_wakes_up_and_tries_again() {
         |it| {
             let mut timer = at(5);
             store(it, true);
-            it.poll(&Gap(None, 4), &mut timer);
+            it.poll(&Gap(None, 4), &[], &mut timer);
             assert_eq!(timer.next, Some(6 * SECOND));
         },
     ];
     for fail in failures {
         let (mut backfill, gap) = (backfill(), Gap::before(4));
-        backfill.poll(&gap, &mut at(0));
+        backfill.poll(&gap, &[], &mut at(0));
         fail(&mut backfill);
         let wanted =
-            [5, 6].map(|now| (backfill.poll(&gap, &mut at(now)), newest_wanted(&backfill)).1);
+            [5, 6].map(|now| (backfill.poll(&gap, &[], &mut at(now)), newest_wanted(&backfill)).1);
         assert_eq!(wanted, [None, Some(3)]);
     }
 }
@@ -223,8 +226,20 @@ fn after_any_failure_it_wakes_up_and_tries_again() {
 #[test]
 fn a_gap_that_opens_later_is_found() {
     let mut backfill = backfill();
-    backfill.poll(&Gap::before(1), &mut at(0));
+    backfill.poll(&Gap::before(1), &[], &mut at(0));
     backfill.look();
-    backfill.poll(&Gap::before(4), &mut at(0));
+    backfill.poll(&Gap::before(4), &[], &mut at(0));
     assert_eq!(newest_wanted(&backfill), Some(3));
+}
+
+#[test]
+fn a_long_gap_is_filled_in_stretches_side_by_side_and_only_one_search_falls_back_on_its_end() {
+    let (mut all, disk) = (Backfills::new(Thresholds::of(N), INTERVALS), Gap::before(100));
+    let mut poll = |now| {
+        let polled = (0..STRETCHES).map(|place| all.poll(place, &disk, &mut at(now)));
+        (Vec::from_iter(polled.flatten().map(|it| it.0)), all.0.each_ref().map(Backfill::wanted))
+    };
+    assert_eq!(poll(0), (vec![17, 34, 51, 68], [None; STRETCHES]));
+    // No f + 1 peers have agreed on any of those hashes.
+    assert_eq!(poll(1000).1, [Some((BlockNumber(1), BlockNumber(99))), None, None, None]);
 }
