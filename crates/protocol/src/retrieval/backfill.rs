@@ -66,13 +66,18 @@ impl Backfills {
         self.0.iter_mut().for_each(Backfill::look);
     }
 
-    /// Polls the search at this `place`. See [`Backfill::poll`].
+    /// Polls the search at this `place`. Only the first takes a new stretch unless it `may_widen`.
+    /// See [`Backfill::poll`].
     pub fn poll(
         &mut self,
-        place: usize,
+        (place, may_widen): (usize, bool),
         storage: &dyn Storage,
         timer: &mut Timer,
     ) -> Option<BlockNumber> {
+        let search = &mut self.0[place];
+        if place > 0 && !may_widen && matches!(search.state, State::Looking(..)) {
+            search.state = State::Whole;
+        }
         let others = self.0.iter().enumerate().filter(|(it, _)| *it != place);
         let mut taken = Vec::from_iter(others.filter_map(|(_, it)| it.stretch()));
         taken.sort_by_key(|it| it.start);

@@ -109,6 +109,7 @@ impl Retriever {
                 let check = self.backfill.0[place].handle_blocks(last, answer, &mut self.step);
                 if let (Check::Passed, Peer::Validator(seat)) = (&check, peer) {
                     self.policy.handle_blocks(now, place, seat, is_full);
+                    self.backfill.look();
                 }
                 check
             }
@@ -220,8 +221,9 @@ impl Retriever {
     }
 
     fn poll_backfill(&mut self, storage: &dyn Storage, timer: &mut Timer) {
+        let may_widen = self.policy.are_blocks_quick();
         for place in 0..STRETCHES {
-            if let Some(number) = self.backfill.poll(place, storage, timer) {
+            if let Some(number) = self.backfill.poll((place, may_widen), storage, timer) {
                 self.policy.fetch_hash(timer.now, number);
             }
             if let Some(blocks) = self.backfill.0[place].wanted()

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidelog_core::{BlockNumber, FullBlock, Generation, Slot};
+use tidelog_core::{
+    Account, Accounts, BlockNumber, ChainTip, Digest, FullBlock, Generation, KeyNumber, Slot, Term,
+};
 use tidelog_store::{Disk, Error, Held, Maintenance, Retention, Settings, Store};
 
 use crate::{
@@ -222,6 +224,26 @@ fn a_start_knows_how_an_epoch_began_though_that_block_is_in_an_archive_that_is_d
     assert!(store.blocks().get(BlockNumber(5)).is_err());
     let starts = store.blocks().archived_epoch_starts().unwrap();
     assert_eq!(starts, [(1, (BlockNumber(5), first.block.cut))].into());
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn dormant_accounts_add_nothing_to_what_a_block_takes_of_the_disk() {
+    let [few, many] = [1, 512].map(|count| {
+        let term = Term { key: KeyNumber(0), counter: 1 };
+        let row = |it| (Account(it), ChainTip { term, slot: Slot(0), chain: Digest::ZERO });
+        let accounts = Accounts::new((0..count).map(row).collect(), Digest::ZERO);
+        let with_table = |it: &Arc<FullBlock>| {
+            let mut full = FullBlock { accounts: accounts.clone(), ..(**it).clone() };
+            full.block.accounts_root = Some(accounts.root());
+            Arc::new(full)
+        };
+        let blocks = Vec::from_iter(History::of(200, 8).blocks[1..].iter().map(with_table));
+        let machine = Machine::new(Settings { segment_bytes: 16_000_000, ..settings() });
+        machine.open().blocks().backfill(&blocks).unwrap();
+        machine.bytes_in("blocks/0") / 200
+    });
+    assert!(many < 2 * few, "known issue: a block takes {many} bytes, against {few}");
 }
 
 #[test]

@@ -62,7 +62,9 @@ impl Hang {
         let reads = hang.reads.clone();
         let hooks = before_each(move |access, path| {
             if access == Access::Read && path.starts_with(folder) {
-                reads.fetch_add((thread::current().name() == Some("port")).into(), SeqCst);
+                // Whoever asks for the archive's owner has all other readers wait behind it.
+                let is_port = thread::current().name() == Some("port") || path == "archive/owner";
+                reads.fetch_add(is_port.into(), SeqCst);
                 drop(futures::executor::block_on(gate.read()));
             }
         });

@@ -26,6 +26,7 @@ pub struct RetrievalPolicy {
     prefetch: Prefetch,
     /// One for each search, by its place.
     blocks: BTreeMap<usize, BlockFetch>,
+    are_blocks_quick: bool,
     leaves: LeafFetches,
     helpers: Helpers,
     recent: RecentBlocks,
@@ -40,6 +41,7 @@ impl RetrievalPolicy {
             downloads: Downloads::new(sizes.clone()),
             prefetch: Prefetch::new(thresholds),
             blocks: BTreeMap::new(),
+            are_blocks_quick: false,
             leaves: LeafFetches::default(),
             helpers: Helpers::new(me.chunk(), sizes.clone()),
             recent: RecentBlocks::default(),
@@ -225,6 +227,12 @@ impl RetrievalPolicy {
         }
     }
 
+    /// Whether the last full answer about blocks came in its usual time, and none was late since.
+    /// Otherwise more requests at once would only wait for the same disks or the same link.
+    pub fn are_blocks_quick(&self) -> bool {
+        self.are_blocks_quick
+    }
+
     /// Goes on asking for the blocks from a first to a last, for the search at this `place`. `false`
     /// once it has asked everybody.
     pub fn fetch_blocks(
@@ -303,6 +311,7 @@ impl RetrievalPolicy {
                     self.prefetch.report(time.end, seat, names, time.end - time.start)
                 }
                 (Question::Blocks { last, .. }, Some(seat)) => {
+                    self.are_blocks_quick &= !matches!(end, End::Late(_));
                     self.blocks.values_mut().for_each(|it| it.report(seat, *last, end))
                 }
                 (Question::Leaf { slot, .. }, Some(seat)) => self.leaves.report(seat, *slot, end),
@@ -329,5 +338,8 @@ impl RetrievalPolicy {
         let fetch = self.blocks.entry(place).or_default();
         fetch.got_blocks(now, from, is_full);
         fetch.cancel(now, &mut self.sources);
+        if is_full {
+            self.are_blocks_quick = !fetch.is_patient_enough;
+        }
     }
 }

@@ -48,7 +48,7 @@ pub(super) struct BlockFetch {
     ask_after: Duration,
     patience: Patience,
     /// Whether this round has brought blocks slowly. Its patience is then known to be enough.
-    is_patient_enough: bool,
+    pub is_patient_enough: bool,
 }
 
 impl BlockFetch {

@@ -236,7 +236,7 @@ fn a_gap_that_opens_later_is_found() {
 fn a_long_gap_is_filled_in_stretches_side_by_side_and_only_one_search_falls_back_on_its_end() {
     let (mut all, disk) = (Backfills::new(Thresholds::of(N), INTERVALS), Gap::before(100));
     let mut poll = |now| {
-        let polled = (0..STRETCHES).map(|place| all.poll(place, &disk, &mut at(now)));
+        let polled = (0..STRETCHES).map(|place| all.poll((place, true), &disk, &mut at(now)));
         (Vec::from_iter(polled.flatten().map(|it| it.0)), all.0.each_ref().map(Backfill::wanted))
     };
     assert_eq!(poll(0), (vec![17, 34, 51, 68], [None; STRETCHES]));
