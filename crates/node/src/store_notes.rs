@@ -32,3 +32,23 @@ pub(crate) fn join(details: Vec<String>, status: &mut Status) {
     status.warnings = details.iter().filter(|it| !it.starts_with(MET_DAMAGE)).count() as u32;
     status.detail = details.join("; ");
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn status_of(health: &Health) -> Status {
+        let (mut status, mut details) = Default::default();
+        describe(health, &mut status, &mut details);
+        join(details, &mut status);
+        status
+    }
+
+    #[test]
+    fn damage_that_was_met_is_named_and_counted_and_is_no_warning() {
+        let health = Health { damaged_files: vec!["slots/0".into()], ..Health::default() };
+        let Status { detail, damaged_files, warnings, .. } = status_of(&health);
+        assert_eq!((&*detail, damaged_files, warnings), ("it has met damage in slots/0", 1, 0));
+        assert_eq!(status_of(&Health { archive_alarm: Some("down".into()), ..health }).warnings, 1);
+    }
+}

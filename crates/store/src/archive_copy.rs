@@ -4,13 +4,15 @@
 //! can check, and need not fit a copy that was made while the mirror ran. Nothing that it returns is
 //! verified.
 
-use std::{cell::RefCell, fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc};
+use std::{
+    cell::RefCell, cmp::Reverse, fs, io, num::NonZeroUsize, ops::Range, path::PathBuf, sync::Arc,
+};
 
 use bytes::Bytes;
 use lru::LruCache;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tidelog_core::{Handover, Slot};
+use tidelog_core::{Cluster, Handover, Slot};
 
 use crate::{
     Archive, LogEntry, Owner, Result,
@@ -22,7 +24,7 @@ use crate::{
     format::{Frame, Scan, note},
     log::Archived,
     owner,
-    proofs::{ProofFrame, ProvenBlock},
+    proofs::{Known, ProofFrame, Proven, ProvenBlock},
 };
 
 const CACHED_LISTINGS: NonZeroUsize = NonZeroUsize::new(256).unwrap();
@@ -80,6 +82,7 @@ impl ProvenBlock {
     fn add(&mut self, mut other: Self) {
         other.attestations.retain(|new| self.attestations.iter().all(|it| it.0 != new.0));
         self.attestations.extend(other.attestations);
+        self.attestations.sort_by_key(|it| it.0);
         self.mirrors = self.mirrors.take().or(other.mirrors);
     }
 }
@@ -93,6 +96,7 @@ pub struct ArchiveCopy {
     places: Vec<Place>,
     listings: Mutex<Listings>,
     packs: Mutex<LruCache<(usize, PackPath), Arc<Pack>>>,
+    known: Mutex<Option<Arc<Known>>>,
 }
 
 impl ArchiveCopy {
@@ -100,7 +104,12 @@ impl ArchiveCopy {
     /// until [`Self::forget`].
     pub fn new(places: Vec<Place>) -> Self {
         let (listings, packs) = (LruCache::new(CACHED_LISTINGS), LruCache::unbounded());
-        Self { places, listings: listings.into(), packs: packs.into() }
+        Self { places, listings: listings.into(), packs: packs.into(), known: Mutex::default() }
+    }
+
+    /// Where an archive has several proofs of one block, it prefers from now on those that hold in `cluster`.
+    pub fn hold_against(&self, cluster: Arc<Cluster>) {
+        *self.known.lock() = Some(Known::of(cluster));
     }
 
     /// Forgets what it has listed and read. A pack too can have been read while it was being copied.
@@ -178,10 +187,21 @@ impl ArchiveCopy {
         suffices: impl Fn(u64, usize) -> bool,
     ) -> Result<Option<ProvenBlock>> {
         let (mut found, mut failure) = (Vec::<ProvenBlock>::new(), None);
-        let places = |section| (0..self.places.len()).map(move |place| (section, place));
-        for (section, place) in Section::OF_PROOFS.into_iter().flat_map(places) {
-            let copies = self.blocks_at(place, section, slot).map_err(|it| failure = Some(it));
-            for proven in copies.unwrap_or_default() {
+        for place in 0..self.places.len() {
+            let blocks_at =
+                |section| self.blocks_at(place, section, slot).map_err(|it| failure = Some(it));
+            let mut copies =
+                Vec::from_iter(Section::OF_PROOFS.map(blocks_at).into_iter().flatten().flatten());
+            // A false proof stays in the bucket beside the one that has taken its place.
+            if let Some(known) = self.known.lock().clone().filter(|_| copies.len() > 1) {
+                let mut judged =
+                    Vec::from_iter(copies.into_iter().map(|it| (known.judge(&it), it)));
+                judged.sort_by_key(|it| Reverse(it.0));
+                let has_true = judged[0].0 > Some(Proven::Not);
+                judged.retain(|it| it.0 != Some(Proven::Not) || !has_true);
+                copies = judged.into_iter().map(|it| it.1).collect();
+            }
+            for proven in copies {
                 let is_alike = |it: &&mut ProvenBlock| {
                     it.full.block == proven.full.block && it.epoch() == proven.epoch()
                 };

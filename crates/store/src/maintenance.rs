@@ -121,12 +121,7 @@ impl Store {
                 let failure = self.scrub.lock().failure();
                 *self.scrub_failure.lock() = failure;
                 self.note_first_pass();
-                let crowded =
-                    [self.log.is_crowded(), self.chunks.is_crowded(), self.blocks.is_crowded()];
-                let has_gaps = self.losses.look(|lost| !lost.gaps[Gap::Batch].is_empty());
-                self.packs
-                    .access
-                    .probe(crowded.contains(&true) || has_gaps && self.log.copies_ahead());
+                self.packs.access.probe(self.has_puts_waiting());
                 let surveyed = self.survey.step(self.holdings());
                 self.keep_bookmark().ok();
                 // Nothing rests on what the walk and the survey have changed, so a failure can wait.
@@ -145,6 +140,17 @@ impl Store {
         };
         self.losses.save()?;
         Ok(has_more)
+    }
+
+    /// Whether anything is put again and again until the archive takes it. A small object's success
+    /// must not end the alarm meanwhile.
+    fn has_puts_waiting(&self) -> bool {
+        let has_gaps = || self.losses.look(|lost| !lost.gaps[Gap::Batch].is_empty());
+        self.log.is_crowded()
+            || self.chunks.is_crowded()
+            || self.blocks.is_crowded()
+            || self.log.copies_ahead() && has_gaps()
+            || !self.restoring.0.lock().fetched.is_empty()
     }
 
     fn scrub_copies(&self, turns: &mut dyn Turns) {

@@ -87,25 +87,25 @@ pub(crate) enum ProofFrame {
 
 /// How far a bucket proves a slot.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Proven {
+pub(crate) enum Proven {
     Not,
     Acked,
     Attested,
 }
 
 /// What a reader holds proofs against.
-struct Known {
+pub(crate) struct Known {
     cluster: Arc<Cluster>,
     charters: Vec<Arc<Charter>>,
 }
 
 impl Known {
-    fn of(cluster: Arc<Cluster>) -> Arc<Self> {
+    pub fn of(cluster: Arc<Cluster>) -> Arc<Self> {
         Self { charters: cluster.charters(), cluster }.into()
     }
 
     /// How far `block` is proven, unless the keys of its epoch are unknown.
-    fn judge(&self, block: &ProvenBlock) -> Option<Proven> {
+    pub fn judge(&self, block: &ProvenBlock) -> Option<Proven> {
         match self.cluster.verify_order(&[block.full.block], &block.acks) {
             Ok(_) if block.is_attested(&self.cluster, &self.charters) => Some(Proven::Attested),
             Ok(_) => Some(Proven::Acked),

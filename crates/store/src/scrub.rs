@@ -140,15 +140,15 @@ impl Scrub {
             ..Self::default()
         };
         let (count, search) = (held.losses.look(|lost| lost.count), held.losses.search_wanted());
-        if let Some(Search { left, .. }) = bookmark.search.clone().filter(|it| it.losses == count) {
+        // A start that has met a loss itself may have an old list, whose count says nothing.
+        let is_same = |it: &Search| it.losses == count && search == Some(0);
+        if let Some(Search { left, .. }) = bookmark.search.clone().filter(is_same) {
             (scrub.search, scrub.search_began) = (search, (count, 0));
             let Self { blocks, log, chunks, thinned, spilled, old_blocks, .. } = &mut scrub;
             chunks.has_ended = true;
             for (pass, left) in [blocks, log, thinned, spilled, old_blocks].into_iter().zip(left) {
-                pass.has_ended = search.is_some();
-                left.iter()
-                    .filter(|_| search.is_some())
-                    .for_each(|it| _ = pass.owed.insert(it.clone()));
+                pass.has_ended = true;
+                left.iter().for_each(|it| _ = pass.owed.insert(it.clone()));
             }
         }
         scrub
@@ -208,7 +208,7 @@ impl Scrub {
 
     fn begin_search(&mut self, search: Option<u64>, held: Holdings) {
         let (steps, count) = (self.steps, held.losses.look(|lost| lost.count));
-        let search_began = (count, steps + u64::from(STEPS_BETWEEN_WRITES));
+        let search_began = (count, steps + u64::from(STEPS_BETWEEN_WRITES / 2));
         let old = std::mem::replace(self, Self { search, search_began, steps, ..Self::default() });
         let Some(suspects) = held.losses.look(|lost| lost.suspects.clone()) else { return };
         if !suspects.contains(&(EVERYTHING.end - 1)) {

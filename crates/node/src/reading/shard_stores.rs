@@ -125,7 +125,10 @@ impl ShardStores {
             Task::Survey(slots, with_leaves) => {
                 // Saying that it has none would have all of them fetched again, so it says nothing.
                 match self.store.leaves(slots.clone(), SURVEY_SLOTS) {
-                    Ok(leaves) => Outcome::Surveyed(slots, leaves, with_leaves),
+                    Ok(mut leaves) => {
+                        leaves.retain(|it| !self.store.lacks_chunks_of(it.slot));
+                        Outcome::Surveyed(slots, leaves, with_leaves)
+                    }
                     Err(_) => Outcome::Surveyed(Range::default(), Vec::new(), false),
                 }
             }

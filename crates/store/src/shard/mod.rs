@@ -117,7 +117,11 @@ impl ShardStore {
     /// Makes slots of one `epoch` durable, with one sync. A slot that it has already is replaced.
     /// After an error the same call can be repeated.
     pub fn put(&self, epoch: u64, entries: &[LogEntry]) -> Result<()> {
-        self.local.put(epoch, entries)
+        self.local.put(epoch, entries)?;
+        for entry in entries.iter().filter(|it| it.lacks_chunks() && self.copies_ahead()) {
+            self.remote.note_unproven(entry.leaf.slot, true);
+        }
+        Ok(())
     }
 
     /// The entry of `slot`, unless it is not held or turns out damaged. An old one comes from the
@@ -151,6 +155,12 @@ impl ShardStore {
         let mut leaves = BTreeMap::from_iter(self.local.leaves(&slots, most));
         self.remote.add_leaves(&mut leaves, &slots, most)?;
         Ok(leaves.into_values().take(most).collect())
+    }
+
+    /// Whether its bucket is known to have the unclean batch at `slot` without the chunks that an
+    /// offline reader needs. Its coordinator should not count on that copy.
+    pub fn lacks_chunks_of(&self, slot: Slot) -> bool {
+        self.remote.unproven.lock().contains_key(&slot)
     }
 
     /// No slot from this one on is held. It waits for nothing, so after the loss of the disk it is
@@ -188,6 +198,9 @@ impl ShardStore {
 
     /// The figures for `status` and the metrics. Waits for no disk.
     pub fn health(&self) -> Health {
+        let mut gaps = self.losses.look(|lost| lost.gaps.counts());
+        gaps.uncopied_slots +=
+            self.remote.unproven.lock().values().filter(|it| **it).count() as u64;
         Health {
             log_bytes: self.local.bytes(),
             free_bytes: self.room.load(SeqCst),
@@ -195,7 +208,7 @@ impl ShardStore {
             uploaded_bytes: self.remote.packs.uploaded(),
             has_failed_reads: self.files.failed_reads.is_in_doubt()
                 || self.remote.packs.access.has_failed_reads(),
-            gaps: self.losses.look(|lost| lost.gaps.counts()),
+            gaps,
             archive_alarm: self.remote.packs.access.alarm(),
             read_alarm: self.files.failed_reads.alarm(),
             damaged_files: self.files.some_damaged(),
@@ -302,12 +315,17 @@ impl ShardStore {
         for (leaf, _) in &frames {
             if !self.remote.lists(leaf)? {
                 entries.extend(self.local.read(leaf.slot)?);
+            } else if self.lacks_chunks_of(leaf.slot) {
+                entries.extend(self.local.read(leaf.slot)?.filter(LogEntry::proves_itself));
             }
         }
         if !entries.is_empty() {
             let slots = Vec::from_iter(entries.iter().map(|it| it.leaf.slot));
+            let proven = entries.iter().filter(|it| it.proves_itself());
+            let proven = Vec::from_iter(proven.map(|it| it.leaf.slot));
             let outcome = self.remote.put(entries, &self.local.epoch_starts()?, Packs::put);
             outcome.inspect_err(|_| self.remote.open_gaps(slots))?;
+            proven.iter().for_each(|slot| _ = self.remote.unproven.lock().remove(slot));
         }
         let last = frames.last().map(|it| it.1).or(done);
         copying.done = (last, losses);

@@ -21,12 +21,15 @@ use crate::{
         read_back::scrubbed_bytes,
         upload::Upload,
     },
+    format::Frame,
     log::Archived,
     losses::Losses,
 };
 
 /// How many steps pass between two listings of the archive. With a step every 100 ms that is 10 s.
 const STEPS_BETWEEN_LOOKS: u32 = 100;
+/// More batches without their chunks are found by a later pass.
+const MOST_UNPROVEN: usize = 100_000;
 
 /// A slot as the archive has it, with the tag that vouches for its verdict (rule S10).
 type Tagged = (Archived, Option<Digest>);
@@ -45,11 +48,21 @@ pub(super) struct Remote {
     round: Mutex<Round>,
     losses: AtomicU64,
     list: Arc<Losses>,
+    /// The unclean batches that a bucket has without their chunks, and whether those have been asked
+    /// for in vain since the start. The scrub finds them again.
+    pub unproven: Mutex<BTreeMap<Slot, bool>>,
 }
 
 impl Remote {
     pub fn new(packs: Packs, key: ArchiveKey, list: Arc<Losses>) -> Self {
-        Self { packs, key, round: Mutex::default(), losses: AtomicU64::default(), list }
+        Self {
+            packs,
+            key,
+            round: Mutex::default(),
+            losses: AtomicU64::default(),
+            list,
+            unproven: Mutex::default(),
+        }
     }
 
     /// How often it has found slots lost, or found them again.
@@ -138,7 +151,13 @@ impl Remote {
         let catalogue = &self.packs.catalogue;
         // This comes first, or a pack that is put meanwhile would pass for damaged.
         let entries = catalogue.find(Section::Log, slot.0..slot.next().0);
-        let found = self.packs.find_map(Section::Log, slot, |it| self.vouched(it))?;
+        let find = |is_enough: fn(&LogEntry) -> bool| {
+            self.packs.find_map(Section::Log, slot, |it| self.vouched(it).filter(is_enough))
+        };
+        let found = match find(|_| true)? {
+            Some(entry) if entry.lacks_chunks() => find(LogEntry::proves_itself)?.or(Some(entry)),
+            found => found,
+        };
         if found.is_none() {
             for entry in entries?.into_iter().filter(|it| it.slots.contains(slot)) {
                 // The gaps of a pack that the walk has found were never held.
@@ -158,13 +177,39 @@ impl Remote {
         let bytes = scrubbed_bytes(&entries);
         for entry in entries {
             let listed = entry.leaves.len();
-            if self.packs.read_back(&entry)?.is_none()
-                && self.catalogue_what_is_left(entry)?.len() < listed
-            {
-                self.note_loss();
+            match self.packs.read_back(&entry)? {
+                Some(frames) => frames.iter().try_for_each(|it| self.check_chunks(it))?,
+                None if self.catalogue_what_is_left(entry)?.len() < listed => self.note_loss(),
+                None => {}
             }
         }
         Ok(bytes)
+    }
+
+    /// Has the coordinator deal the slot of `frame` again if no copy here would convince a reader.
+    fn check_chunks(&self, frame: &Frame) -> Result<()> {
+        if self.packs.access.is_remote()
+            && let Some((slot, Archived::Whole(entry))) = frame.value::<(Slot, Archived)>()
+            && entry.lacks_chunks()
+        {
+            if self.read(slot)?.is_none_or(|it| it.proves_itself()) {
+                self.unproven.lock().remove(&slot);
+            } else if self.note_unproven(slot, false) {
+                self.note_loss();
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that it has the verdict on `slot` alone, and says whether that is news.
+    pub fn note_unproven(&self, slot: Slot, was_asked_for: bool) -> bool {
+        let mut unproven = self.unproven.lock();
+        let is_new = !unproven.contains_key(&slot);
+        if is_new && unproven.len() >= MOST_UNPROVEN {
+            return false;
+        }
+        *unproven.entry(slot).or_default() |= was_asked_for;
+        is_new
     }
 
     /// Whether the catalogue counts on all that the damaged pack at `path` was put with.

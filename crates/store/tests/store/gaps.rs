@@ -277,22 +277,38 @@ fn slots_whose_upload_hangs_become_a_gap() {
     assert_eq!(gaps(&store), GapCounts::default());
 }
 
-#[test]
-fn a_verdict_without_its_chunks_is_a_gap_that_stops_no_read_until_peers_give_them() {
+/// Each odd slot is mended.
+fn with_mended_batches() -> History {
     let mut history = History::new();
     for _ in 0..40 {
         let batches = [history.disperse(0, 300), history.disperse_mended(1, 300)];
         history.order(&batches);
     }
-    let as_told = |slot: u64| {
-        let (entry, me) = (history.entry(slot), mirror(None).settings.me.chunk_under(thresholds()));
-        let recoding = entry.recoding.map(|_| Recoding::of(thresholds(), &entry.bytes, me).into());
-        LogEntry { recoding, ..entry }
-    };
-    let with_chunks = |slot: u64| {
-        let chunks = if slot % 2 == 1 { history.share(slot) } else { Vec::new() };
-        LogEntry { chunks, ..as_told(slot) }
-    };
+    history
+}
+
+/// The entry of a mirror that has taken the validators' word for the verdict.
+fn as_told(history: &History, slot: u64) -> LogEntry {
+    let (entry, me) = (history.entry(slot), mirror(None).settings.me.chunk_under(thresholds()));
+    let recoding = entry.recoding.map(|_| Recoding::of(thresholds(), &entry.bytes, me).into());
+    LogEntry { recoding, ..entry }
+}
+
+fn with_chunks(history: &History, slot: u64) -> LogEntry {
+    let chunks = if slot % 2 == 1 { history.share(slot) } else { Vec::new() };
+    LogEntry { chunks, ..as_told(history, slot) }
+}
+
+fn has_chunks(machine: &Machine, history: &History, slot: u64) -> bool {
+    let copy = ArchiveCopy::new(vec![Place::Bucket(machine.archive.clone())]);
+    let is_it = |it| (it == with_chunks(history, slot)).then_some(());
+    copy.entry(Slot(slot), is_it).unwrap().is_some()
+}
+
+#[test]
+fn a_verdict_without_its_chunks_is_a_gap_that_stops_no_read_until_peers_give_them() {
+    let history = with_mended_batches();
+    let as_told = |slot| as_told(&history, slot);
     for log_budget in [None, Some(16_000)] {
         let machine = mirror(log_budget);
         let store = Role::Mirror.open(&machine);
@@ -313,13 +329,11 @@ fn a_verdict_without_its_chunks_is_a_gap_that_stops_no_read_until_peers_give_the
         for _ in 0..4 {
             steps(&store, STEPS_TO_COPY);
             while let Some(run) = store.log().first_damaged() {
-                store.log().repair(&[with_chunks(run.start.0)]).unwrap();
+                store.log().repair(&[with_chunks(&history, run.start.0)]).unwrap();
             }
         }
         assert_eq!(gaps(&store), GapCounts::default(), "{log_budget:?}: {:?}", store.health());
-        let copy = ArchiveCopy::new(vec![Place::Bucket(machine.archive.clone())]);
-        let has_chunks = |it: LogEntry| (it == with_chunks(it.leaf.slot.0)).then_some(());
-        assert!((0..80).all(|slot| copy.entry(Slot(slot), has_chunks).unwrap().is_some()));
+        assert!((0..80).all(|slot| has_chunks(&machine, &history, slot)));
     }
 }
 
@@ -352,36 +366,58 @@ fn a_coordinator_has_only_the_leaf_of_an_invalid_batch_whose_chunks_a_shard_keep
     assert_eq!([4, 5].map(|it| store.log().has_only_leaf(Slot(it)).unwrap()), [false, true]);
 }
 
+fn open_shard(machine: &Machine) -> ShardStore {
+    ShardStore::open(machine.disk.clone(), machine.archive.clone(), machine.settings).unwrap()
+}
+
+fn run_shard(store: &ShardStore, steps: usize) {
+    for _ in 0..steps {
+        store.scrub(&mut AnyTime);
+        store.maintain().and(store.survey()).unwrap();
+    }
+}
+
 #[test]
 fn a_shard_shows_a_gap_and_fails_fsck_until_its_bucket_has_the_slot_again() {
     let (aged, entries) = (mirror(None), History::of(40, 300).entries(0..80));
-    let open =
-        |it: &Machine| ShardStore::open(it.disk.clone(), it.archive.clone(), it.settings).unwrap();
-    let run = |store: &ShardStore, steps| {
-        for _ in 0..steps {
-            store.scrub(&mut AnyTime);
-            store.maintain().and(store.survey()).unwrap();
-        }
-    };
     let is_clean = |machine: &Machine| {
         let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
         let found = fsck_shard(disk, archive, (machine.settings.into(), false), |_, _| ()).unwrap();
         found.damaged_slots.is_empty() && found.damaged_files.is_empty()
     };
-    let store = open(&aged);
+    let store = open_shard(&aged);
     store.put(0, &entries).unwrap();
-    run(&store, 2 * STEPS_TO_COPY);
+    run_shard(&store, 2 * STEPS_TO_COPY);
     drop(store);
     for harm in HARMS {
         let machine = copy(&aged);
         harm(&machine.disk, &machine.files_in("archive/log/")[0]);
         machine.archive.set_full(true);
-        run(&open(&machine), 2 * STEPS_TO_COPY);
-        let store = open(&machine);
+        run_shard(&open_shard(&machine), 2 * STEPS_TO_COPY);
+        let store = open_shard(&machine);
         assert!(store.health().gaps.uncopied_slots > 0 && !is_clean(&machine));
         machine.archive.set_full(false);
-        run(&store, 2 * STEPS_TO_COPY);
+        run_shard(&store, 2 * STEPS_TO_COPY);
         assert!(store.health().gaps == GapCounts::default() && is_clean(&machine));
         assert_reads_offline(&machine, &entries, "at a shard");
     }
+}
+
+#[test]
+fn a_shard_has_a_verdict_without_its_chunks_dealt_again_and_shows_it_if_they_do_not_come() {
+    let (machine, history) = (mirror(None), with_mended_batches());
+    let store = open_shard(&machine);
+    store.put(0, &Vec::from_iter((0..4).map(|slot| as_told(&history, slot)))).unwrap();
+    run_shard(&store, STEPS_TO_COPY);
+    assert_eq!(store.health().gaps.uncopied_slots, 2);
+    drop(store);
+
+    let store = open_shard(&machine);
+    let lacking = || [0, 1, 2, 3].map(|slot| store.lacks_chunks_of(Slot(slot)));
+    run_shard(&store, STEPS_TO_COPY);
+    assert!(lacking() == [false, true, false, true] && store.losses() > 0);
+    store.put(0, &[as_told(&history, 1), with_chunks(&history, 3)]).unwrap();
+    run_shard(&store, 800);
+    assert_eq!((lacking(), store.health().gaps.uncopied_slots), ([false, true, false, false], 1));
+    assert!(has_chunks(&machine, &history, 3));
 }

@@ -402,7 +402,6 @@ fn every_section_of_a_bucket_fails_fsck_when_harmed_and_is_whole_again_once_no_g
             check.status.success()
         });
     }
-    fs::remove_dir_all(archived.cluster.path("copy")).unwrap();
     archived.switch_off();
     let offline = archived.serve(&keepers);
     let period = archived.period();

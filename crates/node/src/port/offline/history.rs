@@ -65,6 +65,7 @@ impl History {
                 .follow(handover)
                 .map_err(|why| Unusable::FalseHandover(cluster.epoch(), why))?;
         }
+        copy.hold_against(cluster.clone().into());
         let slots = Some(copy.span()?).filter(|it| !it.is_empty()).ok_or(Unusable::NoProofs)?;
         let last = copy.block_of(slots.end.minus(1), |_, _| true)?;
         let last_time = last.and_then(|it| it.full.block.time());
