@@ -31,7 +31,7 @@ const OFF_MS: u64 = 1000;
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Confirmation {
     pub wall: Timestamp,
-    uptime: Duration,
+    pub uptime: Duration,
 }
 
 impl Confirmation {

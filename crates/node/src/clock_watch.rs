@@ -28,7 +28,9 @@ pub(crate) async fn keep_notes(config: Arc<Config>, board: Arc<StatusBoard>) {
         }
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(summary) = board.summary() else { continue };
-        let confirmed = note.filter(|_| summary.clock_doubt.is_none());
+        // A halted validator's summary is from before the note.
+        let confirmed = note
+            .filter(|note| summary.clock_memory.is_some_and(|it| it.is_based_since(note.uptime)));
         let board = board.clone();
         let write = move || {
             board.clock_keeper.iter().for_each(|it| it.keep(&summary));

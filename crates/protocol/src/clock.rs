@@ -70,6 +70,11 @@ pub struct ClockMemory {
 }
 
 impl ClockMemory {
+    /// Whether its base is from this `uptime` or later, as after a confirmation that was given then.
+    pub fn is_based_since(&self, uptime: Duration) -> bool {
+        self.base.uptime >= uptime
+    }
+
     /// Whether nothing but time has passed since the `earlier` one, so that it need not be stored.
     pub fn follows_from(&self, earlier: &Self) -> bool {
         let expected = earlier.count.at(self.count.uptime);

@@ -62,7 +62,8 @@ pub struct Marked<T> {
 /// What a witness knows of the validator's other witnesses. A place without one is no witness yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lineage {
-    /// Where it was when it last took over. In a copy, that is where the original is.
+    /// Where it was when it last took over. In a copy, that is where the original is, unless it
+    /// was retired.
     pub site: Option<Site>,
     /// The witnesses that it must retire before it takes over.
     pub former: BTreeSet<Site>,
@@ -270,6 +271,10 @@ impl Witness {
         let mut lineage = Lineage { has_twin, has_unsaved_findings, vouched, ..lineage };
         if place != self.resolved_site()? {
             lineage.gone.clear();
+            // The successor leads to all that the retired original does, which may be destroyed.
+            if lineage.successor.as_ref().is_some_and(|it| *it != self.site()) {
+                lineage.site = Some(self.site());
+            }
         }
         // From any other copy a link leads to the original, and a retired original vouches for nothing.
         if lineage.site == Some(self.site())

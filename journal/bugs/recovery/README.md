@@ -21,6 +21,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A peer of 0.3.0 vouched for a first start though it had lost its journal](a-peer-of-0.3.0-vouched-without-a-journal.md)
 - [A proxy's 404 passed for an empty witness](proxy-passed-for-an-empty-witness.md)
 - [A resumed process that was restarted took its original's note for its own](a-resumed-process-was-restarted.md)
+- [A retired witness in a moved bucket led to its old server](a-moved-bucket-led-to-its-old-server.md)
 - [A rollback without a witness left a note that vouched for a backup](rollback-without-a-witness.md)
 - [A short outage of the witness made a validator ask for its commands again](an-outage-undid-the-operators-word.md)
 - [A validator whose witness took no write said that it voted](witness-that-took-no-write.md)

@@ -15,4 +15,4 @@ The same test found that the word, in the place of a true note, let a snapshot f
 
 **Cost.** After a cut in that change, the validator no longer looks out for the gone witness's return.
 
-**Test.** `after_any_cut_in_any_runbook_the_newest_disk_votes_unaided_and_no_older_one_does` cuts ten runbooks after each write, twice in a row.
+**Test.** `after_any_cut_in_any_runbook_the_newest_disk_votes_unaided_and_no_older_one_does` cuts each runbook after each write, twice in a row.

@@ -9,6 +9,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A founder without a block vouched for any clock](a-founder-without-a-block-vouched-for-any-clock.md)
 - [A founder's fast clock held up its lane until it was corrected](a-founders-fast-clock-held-up-its-lane.md)
 - [A founding never saved if over f clocks were set in its first seconds](a-founding-stopped-when-clocks-were-set.md)
+- [A halted validator claimed to have taken a confirmation of its clock](a-halted-validator-took-a-confirmation.md)
 - [A hung disk used up the voters' wait for the time](a-hung-disk-used-up-the-wait-for-time.md)
 - [A late clock that kept stepping stopped all saving](a-stepping-late-clock-stopped-saving.md)
 - [A late correction of a clock was doubted for minutes, though peers knew better](late-correction-was-doubted-for-minutes.md)

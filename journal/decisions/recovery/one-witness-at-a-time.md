@@ -56,6 +56,7 @@ While nothing has left, there is no L and nothing to forget. The claim then surv
 
 - *A lineage is lost.* A path through that place now ends at a place without a lineage.
 - *A witness is copied.* The copy links to its original, and has the original's links. It takes no witness for gone, since that place may be in use again. A copy under the same name counts as put back.
+  A copy of a retired witness needs no link to its original, since the claim holds for its successor.
 - *A word is given.* `--former` links to L. `--gone` names L, or L has been named before it. `--moved` copies the links of the newest disk, which include L. `--first` says that there is no L.
 - *Step 4a.* If W had a lineage, its new links include all that the old ones led to. If it had none, step 2 has shown that C is not empty, and that no path from C ends at W. Step 1 has shown that none ends at another place without a lineage.
   So the links from any member of C lead to L, and W now links to all of C. A path that ended at W goes on to L.

@@ -223,6 +223,20 @@ fn a_confirmation_that_no_validator_takes_fails_and_leaves_nothing_for_a_later_s
 }
 
 #[test]
+fn a_halted_validator_does_not_claim_to_have_taken_a_confirmation() {
+    let mut cluster = as_in_production();
+    cluster.start_all();
+    std::fs::remove_dir_all(cluster.data(0).with_file_name("witness")).unwrap();
+    std::fs::write(cluster.data(0).with_file_name("witness"), "").unwrap();
+    until("it halts", || {
+        cluster.run(&["submit", "waits", "--node", "0", "--no-failover", "--timeout", "1"], b"");
+        cluster.status(0)["state"] == "halted"
+    });
+    let refusal = cluster.refusal(&["clock", "confirm", "--config", &cluster.config(0)]);
+    assert!(refusal.contains("nothing is confirmed"), "{refusal}");
+}
+
+#[test]
 fn a_needed_validator_whose_clock_leaps_goes_on_voting_and_the_time_stays_true() {
     let mut cluster = as_in_production();
     let leaping = Skewed::start(&cluster, 0, 0);

@@ -75,7 +75,7 @@ impl History {
 
 type Runbook = fn(&mut History) -> &mut History;
 
-const RUNBOOKS: [(&str, Runbook); 10] = [
+const RUNBOOKS: [(&str, Runbook); 11] = [
     ("a founding", |it| {
         (it.disk, it.backups, it.last_vote) = (Disk::founded(), Vec::new(), None);
         it.destroy(0).say(Appointment::First)
@@ -94,6 +94,9 @@ const RUNBOOKS: [(&str, Runbook); 10] = [
     ("a witness that was put back", |it| {
         it.copy_and_go_on(0).places.lock().objects.swap(0, 2);
         it.destroy(2).say_moved()
+    }),
+    ("a retired witness that was moved to another server", |it| {
+        it.name(1).copy_and_go_on(0).copy_and_go_on(0).destroy(0).name(2)
     }),
     ("another witness right after the commands", |it| it.say_gone(0).say_moved().name(1)),
     ("another witness long after the commands", |it| {

@@ -129,3 +129,14 @@ fn deadlines_expire_once_they_have_passed_while_no_block_is_checked() {
         assert!(cluster.true_time() < deadline.plus(3 * LIMIT));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_needed_validator_whose_clock_is_off_by_seconds_expires_no_payment() {
+    let has_paid = [-2500, 2500].map(|ms| {
+        let (mut cluster, gateway) = paying(Shape::of(4));
+        let deadline = cluster.kill(3).set_clock_ms(2, ms).run_for(STALL).true_time().plus(STALL);
+        verdict(&mut cluster, gateway, 1, deadline).0
+    });
+    assert_eq!(has_paid, [true; 2], "known issue: every block is unchecked");
+}
