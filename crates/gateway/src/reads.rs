@@ -150,6 +150,8 @@ pub struct Cursor {
     seen: Seen,
     /// The client's when it was opened. After another, what it has seen may be false.
     last_refuted: Option<Slot>,
+    /// What its last request had discarded.
+    discarded: Option<Slot>,
     /// Whether it has given a page since its read began.
     has_given_page: bool,
     /// When a validator last named its prefix.
@@ -264,7 +266,12 @@ impl Reads {
         let fits = |it: &Cursor| self.can_resume(it, &wanted) && !(current && it.overflows(limit));
         let found = self.kept.lock().take(fits);
         let Some(mut cursor) = found else { return self.open(wanted, 0) };
+        // The application had discarded that before this cursor's pages, and so still holds those.
+        if wanted.discarded.is_some() && wanted.discarded == cursor.discarded {
+            cursor.check_delivered()?;
+        }
         cursor.delivery.restart(wanted.select.from, wanted.discarded);
+        cursor.discarded = wanted.discarded;
         if cursor.last_refuted != self.client().last_refuted() {
             return self.open(wanted, 0);
         }
@@ -366,6 +373,7 @@ impl Reads {
             ahead: Ahead::nothing(from.slot),
             seen: Seen::none(from.slot),
             last_refuted,
+            discarded,
             has_given_page: false,
             told_at: Instant::now(),
             has_ended: false,

@@ -10,7 +10,7 @@ A refutation is named by its slot, so that alone cannot tell the two apart. The 
 
 ## Fix
 
-What a cursor has seen before the latest refutation is used neither for a comparison nor for a page.
+What a cursor has seen before the latest refutation is used neither for a comparison nor for a page. For an application that sends no tail, a kept cursor that has already served it under the same `discarded` still tells it.
 
 ## What it cost
 

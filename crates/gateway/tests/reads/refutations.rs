@@ -178,9 +178,14 @@ async fn an_application_that_is_given_a_lie_again_after_discarding_it_is_told_ag
     let url = serve(&client).await;
     let again = get(&url, "from=2&limit=1&discarded=2").await;
     assert_eq!(keys(&again), ["false"]);
+    assert_eq!(keys(&get(&url, "from=2&limit=1").await), ["false"]);
+    assert_eq!(keys(&get(&url, "from=2&limit=1&discarded=2").await), ["false"]);
     gate.send_replace(true);
     until_refuted(&client).await;
-    assert_eq!(get(&url, &format!("{}&discarded=2", after(&again))).await.0, 409);
+    // The first is told by the cursor that has served it, and the second by its tail.
+    for request in [format!("from={}", again.1["next"]), after(&again)] {
+        assert_eq!(get(&url, &format!("{request}&discarded=2")).await.0, 409, "{request}");
+    }
 }
 
 #[tokio::test]
