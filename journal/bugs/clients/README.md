@@ -27,6 +27,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A validator cut off a client that kept to its window](small-frames-at-a-validator.md)
 - [A validator said "paid" to a gateway's client](validator-took-a-payment.md)
 - [After a power cut, a client trusted retired keys again](retired-keys-trusted-after-a-power-cut.md)
+- [An adoption forgot a table of the books that was missing just then](an-adoption-forgot-missing-books.md)
 - [An adoption forgot the books (partly open)](an-adoption-forgot-the-books.md)
 - [An export called true rows refuted, or spun, after its position was moved back](a-moved-position-was-called-refuted.md)
 - [An export could not be moved past payments whose view key was lost](export-needed-a-lost-view-key.md)
@@ -36,8 +37,8 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [An exporter of one topic could miss a fork](topic-exporter-misses-a-fork.md)
 - [An exporter that was frozen in a `COPY` held up its spare](an-exporter-frozen-in-a-copy.md)
 - [An exporter waited for a right that it never had](exporter-waits-for-a-right-it-never-had.md)
-- [An upgraded exporter called honest rows refuted](export-called-honest-rows-refuted.md)
 - [An old cluster file never caught up on a thin link](an-old-cluster-file-never-caught-up.md)
+- [An upgraded exporter called honest rows refuted](export-called-honest-rows-refuted.md)
 - [An upgraded port admitted view keys unasked](a-tokens-entry-admitted-keys.md)
 - [Answers that filled a client's memory](answers-that-filled-the-memory.md)
 - [Building an index ended the exporter](an-index-ends-the-exporter.md)

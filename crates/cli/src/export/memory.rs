@@ -28,10 +28,12 @@ const REPLACED: &str = "SELECT format('%I.%I', schema, name)
     JOIN pg_namespace ON nspname = schema::name
     JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = name::name AND pg_class.oid <> id
     LIMIT 1";
-/// The tables that now have the names `$1` and `$2`.
-const NAMED: &str = "SELECT schema, name, pg_class.oid FROM unnest($1, $2) AS books (schema, name)
-    JOIN pg_namespace ON nspname = schema::name
-    JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = name::name";
+/// The tables that now have the names `$1` and `$2`. A missing one gets the id 0, so that its return
+/// counts as a replacement.
+const NAMED: &str = "SELECT schema, name, coalesce(pg_class.oid, 0)
+    FROM unnest($1, $2) AS books (schema, name)
+    LEFT JOIN pg_namespace ON nspname = schema::name
+    LEFT JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = name::name";
 const FILLED: &str = "SELECT id FROM unnest($1) AS id WHERE pg_relation_size(id) > 0";
 /// The lasting tables that this transaction has written, but for `$1`. Partitions come and go, and
 /// so do the tables in an extension's schema.

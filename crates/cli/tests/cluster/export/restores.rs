@@ -621,3 +621,16 @@ fn the_table_of_a_trigger_that_was_given_up_is_watched_no_more() {
     cluster.submit(0, "pay bob");
     assert!(export(&cluster, &postgres, &[]).starts_with("exported 1 rows"));
 }
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_that_were_missing_at_an_adoption_stop_the_export_when_they_come_back() {
+    let (cluster, postgres) = bank();
+    postgres.dump();
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DROP TABLE wallet; UPDATE tidelog_position SET seal = NULL");
+    adopt(&cluster, &postgres, postgres.next_slot("tidelog").unwrap(), &[]).unwrap();
+    postgres.restore("-t wallet");
+    assert!(refusal(&cluster, &postgres, &[]).contains("wallet, which your triggers write"));
+}
