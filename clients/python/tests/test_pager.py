@@ -1,5 +1,6 @@
 """What a reader is told, and where it begins."""
 
+import itertools
 import json
 import pickle
 from concurrent.futures import ThreadPoolExecutor
@@ -98,6 +99,26 @@ def test_a_gateway_of_the_last_release_is_asked_without_the_tail_and_the_next_ge
             read = Gateway(address).read(topic="bob", discarded=discarded)
             assert [it.slot for it in read] == [0, 1, 2]
     assert served == [None, None, ["tail 0"]] * 2
+
+
+@pytest.mark.parametrize("old_ones", [1, 2])
+def test_behind_a_round_robin_with_such_gateways_each_tail_is_still_compared(old_ones: int) -> None:
+    turns, compared = itertools.cycle([False] + [True] * old_ones), []
+
+    def answer(path: str) -> list[bytes]:
+        query = parse_qs(urlsplit(path).query)
+        start, is_old = int(query["from"][0]), next(turns)
+        if is_old and "tail" in query:
+            detail = b'{"detail": "there is no parameter `tail`; this path takes from"}'
+            return [b"HTTP/1.1 400 Bad Request\r\n\r\n", detail]
+        compared.extend(query.get("tail", []))
+        page = {"entries": [{"slot": start, "index": 0, "data": ""}], "next": start + 1}
+        tail = {} if is_old else {"tail": f"tail {start}"}
+        return [OK, json.dumps(page | tail | {"retrieved": 3}).encode()]
+
+    with http_port(answer) as address:
+        assert [it.slot for it in Gateway(address).read(topic="bob")] == [0, 1, 2]
+    assert compared == ["tail 0", "tail 1"]
 
 
 def test_a_reader_without_view_keys_warns_and_a_client_finds_them_by_the_variable(

@@ -108,6 +108,14 @@ pub enum Error {
     Thread(io::Error),
 }
 
+impl Error {
+    /// Whether it ends once the folder's disk has more room.
+    pub(crate) fn is_for_room(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Disk { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
+    }
+}
+
 impl From<tidelog_listener::Error> for Error {
     fn from(error: tidelog_listener::Error) -> Self {
         use tidelog_listener::Error::*;

@@ -46,6 +46,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A gateway that only reads followed a fork](reading-gateway-followed-a-fork.md)
 - [A gateway that started before its validator exited, or took the wrong home](gateway-before-its-validator.md)
 - [A gateway that was cut off said `pending` for ever](pending-for-ever.md)
+- [A gateway that was upgraded on a full disk exited](an-upgrade-on-a-full-disk-exited.md)
 - [A gateway that woke up paid again what its replacement had paid](a-gateway-that-woke-up.md)
 - [A gateway took a failed read for a damaged record](failed-read-taken-for-damage.md)
 - [A gateway whose first start reached no validator searches the whole log (open)](first-start-without-a-validator.md)

@@ -18,6 +18,8 @@ from .untrusted import Json
 BEYOND_THE_LOG = 2**53 - 1
 # How long a follower's request waits for the next entry.
 WAIT_SECONDS = 5
+# How often in a row a tail is offered to gateways that refuse it.
+MOST_TRIES_WITH_TAIL = 8
 
 Start = int | Literal["oldest", "latest"]
 
@@ -101,20 +103,33 @@ class Pager:
         self._slot = min(before.retrieved, *slots)
 
     def _advance(self, **more: str) -> _Page:
-        query = {"from": self._slot, **self._terms, **more}
-        late_check = {"discarded": self._discarded, "tail": self._tail}
-        try:
-            page = self._page(query | late_check)
-            self._tail = page.tail
-        except Refused as refusal:
-            if not any(f"there is no parameter `{it}`" in refusal.detail for it in late_check):
-                raise
-            # This gateway has 0.4.0. Both are kept for the next one that can use them.
-            page = self._page(query)
+        page = self._checked_page({"from": self._slot, **self._terms, **more})
         self._slot = page.next
         # A gateway that has refuted nothing names no slot, and the next page may be another's.
         if page.discarded is not None:
             self._discarded = page.discarded
+        return page
+
+    def _checked_page(self, query: Mapping[str, object]) -> _Page:
+        """A gateway of 0.4.0 refuses what the late check needs, and a balancer may have others."""
+        late_check = {"discarded": self._discarded, "tail": self._tail}
+        # The number of tries grows, so that no round robin keeps in step with them.
+        for tries in range(2, MOST_TRIES_WITH_TAIL + 1):
+            for _ in range(tries):
+                try:
+                    page = self._page({**query, **late_check})
+                except Refused as refusal:
+                    if all(f"no parameter `{it}`" not in refusal.detail for it in late_check):
+                        raise
+                else:
+                    self._tail = page.tail
+                    return page
+            page = self._page(query)
+            # Only a later gateway gives a tail, and that one would have compared this read's.
+            if page.tail is None or self._tail is None:
+                break
+        # The tail is kept for the next gateway that can compare it.
+        self._tail = self._tail or page.tail
         return page
 
     def _proven_end(self) -> int:

@@ -35,6 +35,7 @@ use crate::{Error, Refusal};
 
 /// Requests that can wait for the thread.
 const MESSAGES: usize = 1024;
+const HALTED: &str = "the folder is halted, and is opened again when it can be";
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
 /// How soon another poll is asked for, since the last one's validator may lag or lie.
 const DOUBT_AGAIN: Duration = Duration::from_millis(100);
@@ -47,11 +48,18 @@ pub struct Handle {
 }
 
 impl Handle {
-    /// Opens the folder, which blocks, and starts the thread.
+    /// Opens the folder, which blocks, and starts the thread. On a full disk it begins halted.
     pub fn start(setup: Setup) -> Result<Self, Error> {
-        let session = Session::open(&setup, None)?;
+        let session = match Session::open(&setup, None) {
+            Err(error) if error.is_for_room() => {
+                tracing::error!(%error, "{HALTED}");
+                Err(error.to_string())
+            }
+            opened => Ok(opened?),
+        };
         let (messages, inbox) = mpsc::channel(MESSAGES);
-        let (report, condition) = watch::channel(Ok(session.state()));
+        let (report, condition) =
+            watch::channel(session.as_ref().map(Session::state).map_err(String::clone));
         // It waits with this, whose one other thread makes the writes. Its calls run on the runtime of the port.
         let mut runtime = tokio::runtime::Builder::new_current_thread();
         runtime.enable_time().max_blocking_threads(1).thread_name("folder");
@@ -135,11 +143,11 @@ impl Handle {
 
 async fn run(
     setup: &Setup,
-    first: Session,
+    mut opened: Result<Session, String>,
     mut inbox: mpsc::Receiver<Message>,
     report: &watch::Sender<Condition>,
 ) {
-    let (mut opened, mut remains) = (Ok(first), None);
+    let mut remains = None;
     loop {
         // The session outlives the report, so that those whom it drops are told why.
         let outcome = match &mut opened {
@@ -151,10 +159,7 @@ async fn run(
         remains = opened.map(Session::close).ok().or(remains);
         setup.metrics.halts.inc_by(before.is_ok().into());
         if before.err().as_ref() != Some(&reason) {
-            tracing::error!(
-                error = reason,
-                "the folder is halted, and is opened again when it can be"
-            );
+            tracing::error!(error = reason, "{HALTED}");
         }
         let refuse = async { while inbox.recv().await.is_some() {} };
         if tokio::time::timeout(REOPEN_AFTER, refuse).await.is_ok() {

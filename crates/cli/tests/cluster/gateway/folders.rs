@@ -173,6 +173,24 @@ async fn on_a_disk_that_is_smaller_than_its_limit_it_never_halts_and_goes_on_onc
 
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs root and mount, for a small disk"]
+async fn a_start_that_has_no_room_to_write_its_label_is_halted_until_it_has() {
+    let cluster = Cluster::running(4);
+    let disk = SmallDisk::at(&cluster.path("small"), 20);
+    let (gateway, app) = start_in(&cluster, "small/gateway", 0, &[]);
+    let paid = position(&app.pay("k", "", "10").await);
+    drop(gateway);
+    // An upgrade writes a new label too.
+    fs::remove_file(cluster.path("small/gateway/label")).unwrap();
+    fs::write(cluster.path("small/filler"), vec![1; 30 << 20]).unwrap_err();
+
+    let (_gateway, app) = start_in(&cluster, "small/gateway", 0, &[]);
+    assert_eq!((send(app.post("k", "", "10")).await.0, app.metric("halted").await), (503, 1));
+    disk.grow(60);
+    assert_eq!(position(&app.pay("k", "", "10").await), paid);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs root and mount, for a small disk"]
 async fn old_batches_leave_a_small_disk_before_a_large_request_is_written_to_it() {
     let cluster = Cluster::running(4);
     let _disk = SmallDisk::at(&cluster.path("small"), 20);

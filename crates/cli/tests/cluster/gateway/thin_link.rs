@@ -83,6 +83,26 @@ async fn submit_outlasts_its_timeout_while_its_payment_or_its_receipt_is_moving(
     tokio::task::block_in_place(|| cluster.ok(&args));
 }
 
+/// The batch takes 10 s to come, and the application asks for three times as long in all.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue")]
+async fn a_batch_that_takes_longer_than_a_read_is_given_to_a_retry() {
+    let cluster = Cluster::running(4);
+    let (_payer, payer) = start(&cluster, &[]);
+    let slot = position(&payer.pay("large", "", &"1".repeat(140_000)).await).slot;
+    let flags = ["--via", &link(&cluster, TRICKLE).await, "--view-keys", ".tidelog/view.keys"];
+    let (_gateway, app) = start_with(&cluster, 1, &flags);
+    for _ in 0..10 {
+        let page = app.get(&format!("/v1/log?from={slot}")).timeout(Duration::from_secs(3));
+        if let Ok(page) = page.send().await
+            && page.text().await.is_ok_and(|it| it.contains("large"))
+        {
+            return;
+        }
+    }
+    panic!("known issue: each retry downloads the batch anew");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_folder_reads_a_batch_that_is_slow_to_come_and_calls_no_key_unknown_meanwhile() {
     let (cluster, data) = (Cluster::running(4), "1".repeat(900_000));
