@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::grpc::payment;
-use super::harness::{App, counted, insist, start_in};
+use super::harness::{App, counted, send, start_in};
 use crate::harness::{Cluster, Process, TIMEOUT};
 
 /// Gateways that fight take the chain from each other at least once in this time.
@@ -32,8 +32,9 @@ fn settings(cluster: &Cluster, program: &str) -> String {
 async fn pay_over_http(address: String, paid: watch::Sender<usize>) {
     loop {
         let key = format!("http-{}", *paid.borrow());
-        App::at(address.clone()).pay(&key, "", "data").await;
-        paid.send_modify(|it| *it += 1);
+        // nginx says 502 while both gateways refuse.
+        let (status, _) = send(App::at(address.clone()).post(&key, "", "data")).await;
+        paid.send_modify(|it| *it += usize::from(status == 200));
         sleep(PAUSE).await;
     }
 }
@@ -67,7 +68,6 @@ async fn fail_over_and_back(cluster: &Cluster, balancer: &mut Command, grpc_offs
     let (_standby, second) = start_in(cluster, "second", 1, &[]);
     let _balancer = Process(balancer.current_dir(cluster.path("")).spawn().unwrap());
     let address = |offset| format!("http://127.0.0.1:{}", cluster.spare_port() + offset);
-    assert_eq!(insist(App::at(address(2)).get("/readyz")).await.0, 200);
     let paid = [(); 2].map(|()| watch::Sender::new(0));
     tokio::spawn(pay_over_http(address(2), paid[0].clone()));
     tokio::spawn(pay_over_grpc(address(grpc_offset), paid[1].clone()));
