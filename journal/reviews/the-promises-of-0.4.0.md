@@ -52,6 +52,18 @@ Their clients offer a fixed rate, so a slow ordeal also has a longer log to rest
 
 Each case now has a session of its own, and the longest start first. The ordeals then took 180 to 724 s on the same busy machine. No limit and no workload was changed.
 
+### `lying-carriers`, starved on purpose
+
+Starvation was only the likely cause of its 148 s, so we later ran that case with the same seed twice at once, with and without the lies, on the release build of 64f30e47.
+Both runs shared two cores with other work, at a load of about 180 on 32 cores. These are the waits of the large account's groups of 20 payments, which are offered at a fixed rate:
+
+| the two liars | groups | median | p99 | longest |
+| --- | --- | --- | --- | --- |
+| tell no lie | 6,194 | 28 s | 50 s | 53 s |
+| lie as in the case | 7,238 | 39 s | 71 s | 78 s |
+
+Every group was saved, and every promise held in both. So starvation alone gives waits of that order, and the lies added about half. The median is as bad as the tail, which is the mark of a backlog and not of a stall. It is one run of each.
+
 ## What is slow, and within the promises
 
 - A payee that reads whole batches gives up for a minute if it gets too few slots for 3 s. In `fallback` that happened beside a paused and a cut-off mirror, and a payment took 71 s to show. Why those 3 s were slow was not traced. Two such rests in a row would miss the case's 90 s.
