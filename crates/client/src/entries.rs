@@ -388,6 +388,17 @@ impl EntryReader {
         self.reopen();
     }
 
+    /// Resumes a follower that has had nothing new, and never follows for long enough to find out
+    /// that its source is cut off. As a reader that polls, it goes to a second source if that is due.
+    pub fn follow_again(&mut self, current: bool) {
+        self.resume(true, current);
+        if let Some(second) = self.second_source() {
+            let read = Read { follow: true, ..Read::default() };
+            self.reader = self.source.open(self.from, Some(numbered(second)), read);
+            (self.checked_at, self.checks_until) = (Some(Instant::now()), None);
+        }
+    }
+
     /// Closes its requests, whose untaken pages count against this client at their sources. The read goes on at the
     /// next call. One that is not current may then end later, since the log has grown.
     pub fn pause(&mut self) {

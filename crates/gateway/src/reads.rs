@@ -486,7 +486,7 @@ impl Cursor {
                 Some(outcome) => return outcome,
                 // Only a new read says that there is nothing new, and so lets its next turn end.
                 None if is_at_tip => {
-                    self.reader.resume(true, current && !self.ahead.current);
+                    self.reader.follow_again(current && !self.ahead.current);
                     has_resumed = true;
                 }
                 None => self.reader.pause(),

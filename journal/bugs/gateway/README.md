@@ -93,6 +93,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A standby that had been off stayed full of expired keys](a-standby-stayed-full-of-expired-keys.md)
 - [A standby with a fast clock never paid its pending key, and kept taking the chain](a-fast-standby-never-paid-its-key.md)
 - [A standby with fewer `--keep-hours` paid twice](standby-with-fewer-keep-hours.md)
+- [A statement that waited or was refused was left unread](a-waiting-statement-was-left-unread.md)
 - [A stranger could delay a gateway's payments, or fill its memory](strangers-at-a-gateway.md)
 - [A struck-off gateway said pending if its home had gone down first](struck-gateway-whose-home-was-down.md)
 - [A stuck gateway never paged at Prometheus's default interval](no-page-at-the-default-interval.md)
@@ -126,6 +127,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Every local user could read a gateway's payments](everybody-could-read-the-journal.md)
 - [Fast uptimes paid a key twice](fast-uptimes-paid-a-key-twice.md)
 - [Followers stopped all payments of a gateway with one validator](followers-starved-the-lease.md)
+- [Followers that took turns never left a mirror that was cut off](followers-in-turns-stayed-at-a-cut-off-mirror.md)
 - [Followers took all of a gateway's descriptors, and stopped its payments](followers-took-the-descriptors.md)
 - [Keys and topics that changed on the way](keys-that-changed-on-the-way.md)
 - [Keys that 0.3.0 had paid were dropped on a guess](keys-of-0.3.0-had-no-stated-retention.md)

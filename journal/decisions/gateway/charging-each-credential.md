@@ -33,6 +33,9 @@ A turn that simply lasted half a second would never finish a page on a thin link
 At first only followers made way. Other reads then waited behind long ones, and could be refused in the middle, so those make way after 5 s.
 A paused reader says nothing while the log is idle, and would always use all that time. So a follower at the tip begins a new read instead, whose empty first page ends its wait and is given to nobody.
 
+That first kept all followers at a mirror that was cut off, as an independent test showed: half a second is too short for a read to turn to another source.
+Such a follower now asks a second source as a reader that polls does.
+
 Connections for each turn would have kept reads apart entirely, but a node with 128 listed clients allows each only about 27. So they go by credential, in eight sets.
 
 ## What stays

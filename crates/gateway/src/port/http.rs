@@ -1,6 +1,7 @@
 //! The HTTP/JSON routes. docs/gateway.md describes them for people, and `openapi.json` for programs.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::extract::rejection::PathRejection;
@@ -9,7 +10,7 @@ use axum::http::{HeaderMap, Method, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Json};
-use futures::StreamExt;
+use futures::{StreamExt, stream};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 use serde_json::{Value, json};
@@ -23,14 +24,15 @@ use super::key_state::{ANSWER_WAIT, state_of};
 use super::listener::{Permit, require};
 use super::parameters::Parameters;
 use super::room::{
-    check_room, check_room_for_receipt, parts, peek, receive, wait_for_room, with_room_for_payment,
+    check_room, check_room_for_receipt, parts, peek, receive, up_to, wait_for_room,
+    with_room_for_payment,
 };
 use super::shared::Shared;
 use crate::Refusal;
 use crate::audit::{Fate, Subject, Trail};
 use crate::key_header::idempotency_key;
 use crate::payments::{Payments, Reason, SharedProof, Status, Wait};
-use crate::proofs::{Proof, RECEIPT_BYTES, START_BYTES, Verdict};
+use crate::proofs::{Proof, RECEIPT_BYTES, START_BYTES, VERDICT_BYTES, Verdict};
 use crate::rights::Right;
 
 const JSON_LINES: &str = "application/x-ndjson";
@@ -282,24 +284,46 @@ async fn verify(
     let announced = body.size_hint().lower();
     let body = parts(if_allowed(&permit, Right::Read, body).await?);
     let (start, body) = peek(body, START_BYTES).await?;
-    let (proof, room) = if is_statement(&start[..start.len().min(START_BYTES)]) {
-        (Proof::Statement(body.boxed()), None)
-    } else {
-        // One that is only a little too large is read to its end, so that any sender sees that.
-        if announced > 2 * RECEIPT_BYTES as u64 {
+    let is_of_statement = is_statement(&start[..start.len().min(START_BYTES)]);
+    // One that is only a little too large is read to its end, so that any sender sees that.
+    if !is_of_statement && announced > 2 * RECEIPT_BYTES as u64 {
+        return Err(Refusal::ProofTooLarge);
+    }
+    let mut rest = body.fuse().boxed();
+    let admit = async {
+        let bodies = &permit.role().proof_bodies;
+        let (head, room) =
+            receive(up_to(&mut rest, RECEIPT_BYTES), 2 * RECEIPT_BYTES, bodies).await?;
+        let is_whole = head.len() <= RECEIPT_BYTES;
+        if !(is_whole || is_of_statement) {
             return Err(Refusal::ProofTooLarge);
         }
-        let (receipt, room) = receive(body, RECEIPT_BYTES, &permit.role().proof_bodies).await?;
-        (Proof::receipt(receipt.into())?, Some(room))
+        // Off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
+        let may_stay_sealed = Parameters::new(query, &["sealed"])?.one("sealed")?.unwrap_or(false);
+        let turn = async {
+            let turn = permit.role().begin_proof().await?;
+            wait_for_room(&permit).await.map(|()| turn)
+        };
+        // A body that waits unread would hold up all other requests of its connection.
+        let patience = if is_whole { Duration::MAX } else { Duration::ZERO };
+        let turn = timeout(patience, turn).await.map_err(|_| Refusal::Busy)??;
+        Ok((room.attach(head.into()), may_stay_sealed, turn))
     };
-    // Off, and worth turning on, for the same reasons as the `--sealed` of `tidelog verify`.
-    let may_stay_sealed = Parameters::new(query, &["sealed"])?.one("sealed")?.unwrap_or(false);
-    let turn = permit.role().begin_proof().await?;
-    wait_for_room(&permit).await?;
-    let Verdict { lines, is_of_statement } = shared
-        .proofs_of(&permit)
-        .verify(proof, may_stay_sealed, &permit.role().verdicts, (room, turn))
-        .await?;
+    let (head, may_stay_sealed, turn) = match admit.await {
+        Ok(admitted) => admitted,
+        Err(refusal) => {
+            // A client that is still sending would see a broken connection instead.
+            up_to(&mut rest, VERDICT_BYTES).count().await;
+            return Err(refusal);
+        }
+    };
+    let proof = match is_of_statement {
+        true => Proof::Statement(stream::iter([Ok(head)]).chain(rest).boxed()),
+        false => Proof::receipt(head)?,
+    };
+    let (proofs, verdicts) = (shared.proofs_of(&permit), &permit.role().verdicts);
+    let Verdict { lines, is_of_statement } =
+        proofs.verify(proof, may_stay_sealed, verdicts, turn).await?;
     let media_type = if is_of_statement { JSON_LINES } else { "application/json" };
     Ok(([(header::CONTENT_TYPE, media_type)], lines))
 }

@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -50,6 +51,23 @@ pub async fn peek(
     }
     let start = Bytes::from(start);
     Ok((start.clone(), stream::iter([Ok(start)]).chain(parts)))
+}
+
+/// The next of `parts`, until they have had more than `bytes`.
+pub fn up_to(
+    parts: &mut (impl Stream<Item = Result<Bytes, Refusal>> + Unpin),
+    bytes: usize,
+) -> impl Stream<Item = Result<Bytes, Refusal>> {
+    let mut length = 0;
+    stream::poll_fn(move |context| {
+        if length > bytes {
+            return Poll::Ready(None);
+        }
+        parts.poll_next_unpin(context).map_ok(|part| {
+            length += part.len();
+            part
+        })
+    })
 }
 
 /// Reads a body, and charges `bodies` for what has arrived, not for what is announced. One that

@@ -176,3 +176,22 @@ async fn grpc_calls_that_each_get_through_a_part_of_a_tail_finish_comparing_it()
     }
     panic!("each call begins anew");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_that_take_turns_leave_a_mirror_that_has_nothing_new() {
+    let log = log();
+    // It answers at once that the log is empty, and then stays silent.
+    let cut_off: Conduct = Box::new(|_, _| {
+        stream::iter([Ok(tidelog_api::Page::default())]).chain(stream::pending()).boxed()
+    });
+    let mirrors = [cut_off, paged(&truth(&log)), paged(&truth(&log))];
+    let reads = Reads::new(client(&log, mirrors, Options::default()).0);
+    let followers = (0..200).map(async |_| {
+        let select = Select { topic: Some(TOPIC.into()), follow: true, ..Select::default() };
+        let mut cursor = reads.open(Wanted { select, payer: None, discarded: None }, 0).unwrap();
+        while !cursor.has_reached(END) {
+            cursor.advance().await.unwrap();
+        }
+    });
+    timeout(Duration::from_secs(100), future::join_all(followers)).await.expect("they stay there");
+}

@@ -164,6 +164,7 @@ async fn a_gateway_verifies_a_statement_of_more_than_16_mb() {
     let over_grpc = app.grpc().max_decoding_message_size(64 << 20).verify(request).await;
     assert!(over_grpc.unwrap().into_inner().json_lines == verdict);
 
+    assert_eq!(send(verify(&app, "?sealed=maybe", statement)).await.0, 400);
     // The sender of one that is false near its start is still sending when that is found.
     let (heading, rest) = statement.split_once('\n').unwrap();
     assert_eq!(send(verify(&app, "", &format!("{heading}\n{heading}\n{rest}"))).await.0, 422);
