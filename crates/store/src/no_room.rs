@@ -1,4 +1,4 @@
-//! Making room for a start on a full disk that has no [reserve](crate::reserve) to give up (rule S6).
+//! Making room for a start on a full disk that has no [reserve] to give up (rule S6).
 //!
 //! The stores are opened on a view of the disk whose changes stay in memory, and there the oldest segment
 //! of the log, or else of the chunks, is put in the real archive. The real manifest is then overwritten in place,
