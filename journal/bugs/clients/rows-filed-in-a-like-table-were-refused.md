@@ -6,7 +6,7 @@
 
 **Cause.** Rows counted as arrived only in the table and its children.
 
-**Fix.** They also count in a logged table with all the export's columns that this write has filled. Counting any insert by a trigger would have let a booking of other rows hide a dropped one.
+**Fix.** They also count in a logged table with all the export's columns that this write has filled. Counting any insert by a trigger would have let a booking of other rows hide a dropped one. So did counting all its rows from the first slot on, as a second independent test showed with a table that two exports share. The write now looks for the very positions that it has sent.
 
 **Cost.** One more query in a write whose `COPY` has counted too few. The exporter needs `SELECT` on such a table.
 

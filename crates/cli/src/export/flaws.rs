@@ -4,7 +4,7 @@
 //! write locks the tables before it looks, so no `ALTER TABLE` can come between that and its rows.
 
 use anyhow::{Result, bail, ensure};
-use tidelog_core::Slot;
+use tidelog_client::Entry;
 use tidelog_verdict::lines::printable;
 use tokio_postgres::Transaction;
 use tokio_postgres::types::Type;
@@ -119,14 +119,14 @@ pub async fn require_firing_role(transaction: &Transaction<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Fails unless the checked tables have all `sent` rows, which are of the slots from `from` on. It
+/// Fails unless the checked tables have all rows that were `sent`. It
 /// is for a `COPY` that has counted fewer, as it does if a trigger files them in child tables, or
 /// in tables of its own with the same columns.
 pub async fn require_rows(
     transaction: &Transaction<'_>,
     catalogue: &Catalogue,
     names: &Names,
-    (from, sent): (Slot, u64),
+    sent: &[Entry],
 ) -> Result<()> {
     let (rows, tables) = (&names.rows, catalogue.tables_of_rows());
     let types = COLUMNS.map(|it| it.oid()).to_vec();
@@ -137,11 +137,24 @@ pub async fn require_rows(
     ];
     let mut places = format!("SELECT slot, index FROM {rows} WHERE tableoid = ANY($1)");
     for like in transaction.query_typed(LIKE_TABLES, &values).await? {
-        places += &format!(" UNION SELECT slot, index FROM ONLY {}", like.try_get::<_, &str>(0)?);
+        places +=
+            &format!(" UNION ALL SELECT slot, index FROM ONLY {}", like.try_get::<_, &str>(0)?);
     }
-    let count = format!("SELECT count(*) FROM ({places}) AS places WHERE slot >= {from}");
-    let found = transaction.query_typed_one(&count, &[(&tables, Type::OID_ARRAY)]).await?;
-    let found = u64::try_from(found.try_get::<_, i64>(0)?)?;
+    let count = format!(
+        "SELECT count(DISTINCT (slot, index)) FROM ({places}) AS places
+         JOIN unnest($2, $3) AS sent (slot, index) USING (slot, index) WHERE slot >= $2[1]"
+    );
+    let position =
+        |it: &Entry| Ok((i64::try_from(it.position.slot.0)?, i64::from(it.position.index)));
+    let (slots, indices): (Vec<i64>, Vec<i64>) =
+        sent.iter().map(position).collect::<Result<_>>()?;
+    let values = [
+        (&tables as _, Type::OID_ARRAY),
+        (&slots as _, Type::INT8_ARRAY),
+        (&indices as _, Type::INT8_ARRAY),
+    ];
+    let found = transaction.query_typed_one(&count, &values).await?.try_get::<_, i64>(0)?;
+    let (found, sent) = (usize::try_from(found)?, sent.len());
     ensure!(
         found == sent,
         "a trigger has let only {found} of {sent} rows into the table {rows} and its sealed \

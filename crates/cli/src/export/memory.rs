@@ -186,19 +186,14 @@ impl Memory {
         let empty = Vec::from_iter(empty.copied());
         let own = [catalogue.tables_of_rows(), vec![catalogue.position]].concat();
         let has_triggers = !catalogue.triggers.is_empty();
-        // Deferred triggers would otherwise write only in the commit, where nothing sees it.
-        // Only these are named, since the books' own constraints may rely on being deferred.
-        let fire = async {
-            let Some(names) = &catalogue.deferrable else { return Ok(()) };
-            transaction.batch_execute(&format!("SET CONSTRAINTS {names} IMMEDIATE")).await
-        };
-        let (fired, filled, written) = tokio::join!(
+        if has_triggers {
+            fire_deferred(transaction, catalogue).await?;
+        }
+        let (filled, written) = tokio::join!(
             biased;
-            fire,
             select(FILLED, !empty.is_empty(), empty),
             select(WRITTEN, has_triggers, own)
         );
-        fired?;
         for row in filled? {
             let id = row.try_get(0)?;
             self.files.extend(catalogue.files.get(&id).map(|file| (id, *file)));
@@ -216,6 +211,21 @@ impl Memory {
     /// The whole seal of the tables in `catalogue`.
     pub fn seal(&self, catalogue: &Catalogue) -> Result<String> {
         Ok(format!("{} {}", catalogue.seal(), serde_json::to_string(self)?))
+    }
+}
+
+/// Fires the deferred triggers, which would otherwise write only in the commit, where nothing sees it.
+/// Those of the export's tables go first, since the books' constraints may rely on waiting for them.
+/// If they fail so, they are left to the commit, which alone has the last word.
+async fn fire_deferred(transaction: &Transaction<'_>, catalogue: &Catalogue) -> Result<()> {
+    let each = catalogue.deferrable.as_deref().into_iter().chain(["ALL"]);
+    let fire = String::from_iter(each.map(|it| format!("SET CONSTRAINTS {it} IMMEDIATE;")));
+    match transaction.batch_execute(&format!("SAVEPOINT early; {fire} RELEASE early")).await {
+        Err(error) if error.code().is_some() => {
+            let undo = transaction.batch_execute("ROLLBACK TO early; RELEASE early").await;
+            Ok(undo.map_err(|_| error)?)
+        }
+        outcome => Ok(outcome?),
     }
 }
 

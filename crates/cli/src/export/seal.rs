@@ -116,7 +116,7 @@ impl Catalogue {
                  (extract(epoch FROM pg_postmaster_start_time()) * 1000)::bigint,
                  (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
                      FROM pg_constraint WHERE conrelid = ANY(ARRAY(SELECT id FROM tables))
-                     AND contype = 't' AND condeferrable)
+                     AND contype = 't' AND condeferrable AND has_schema_privilege(connamespace, 'USAGE'))
              FROM ({PLACE}) AS position"
         );
         let tables = [(&names.position as _, Type::TEXT), (&names.rows as _, Type::TEXT)];

@@ -196,7 +196,7 @@ impl Table<'_> {
         }
         let sent = new.len() as u64;
         if sent > 0 && copy(&transaction, &self.names.rows, new, on_progress).await? != sent {
-            require_rows(&transaction, &catalogue, self.names, (next, sent)).await?;
+            require_rows(&transaction, &catalogue, self.names, new).await?;
         }
         let (end, landmark) = (i64::try_from(rows.next.0)?, rows.landmark.or(evidence.landmark));
         let unsettled = rows.seen.tail(resume..rows.next);
@@ -210,13 +210,14 @@ impl Table<'_> {
             (&left_out as _, Type::TEXT_ARRAY),
         ];
         let columns = "next_slot, landmark, parties, parties_left_out";
-        let (update, memory, role) = tokio::join!(
+        // No statement may come between a failure in `extend` and its undoing.
+        let (update, memory) = tokio::join!(
             biased;
             position::update(&transaction, self.names, columns, &values),
-            async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } },
-            require_firing_role(&transaction)
+            async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } }
         );
-        let ((), memory, ()) = (update?, memory?, role?);
+        let ((), memory) = (update?, memory?);
+        require_firing_role(&transaction).await?;
         let (extended, books) = (memory.seal(&catalogue)?, memory.names_of_books());
         if books != evidence.books {
             Evidence { books, ..evidence }.store(&transaction, self.names).await?;

@@ -365,7 +365,11 @@ fn a_trigger_may_move_rows_to_another_table_only_if_that_keeps_them_whole() {
     for (spoil, mend) in [
         ("ALTER TABLE day SET UNLOGGED", "ALTER TABLE day SET LOGGED"),
         ("ALTER TABLE day DROP data", "ALTER TABLE day ADD data bytea"),
-        ("UPDATE wanted SET last = -1", "UPDATE wanted SET last = 1000000"),
+        (
+            "UPDATE wanted SET last = -1; ALTER TABLE day ALTER data SET DEFAULT '';
+             INSERT INTO day (slot, index) VALUES (999999, 0)",
+            "UPDATE wanted SET last = 1000000; DELETE FROM day",
+        ),
     ] {
         postgres.query(spoil);
         assert!(refusal(&cluster, &postgres, &[]).contains("only 0 of 1 rows"), "{spoil}");

@@ -606,6 +606,26 @@ fn a_deferred_check_of_the_books_waits_for_both_halves_of_a_deferred_booking() {
     cluster.submit(0, "pay alice");
     export(&cluster, &postgres, &[]);
     assert_eq!(postgres.query("SELECT count(*) FROM entries"), "2");
+    postgres.query("ALTER TABLE entries RENAME CONSTRAINT balance TO enter");
+    cluster.submit(0, "pay bob");
+    export(&cluster, &postgres, &[]);
+    assert_eq!(postgres.query("SELECT count(*) FROM entries"), "4");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL: run checks/all"]
+fn books_behind_a_deferred_trigger_of_another_table_are_watched() {
+    let (cluster, postgres) = bank();
+    postgres.query(
+        "CREATE TABLE ledger (); CREATE FUNCTION pass_on() RETURNS trigger LANGUAGE plpgsql
+             AS 'BEGIN INSERT INTO ledger DEFAULT VALUES; RETURN NULL; END';
+         CREATE CONSTRAINT TRIGGER pass_on AFTER INSERT OR UPDATE ON wallet INITIALLY DEFERRED
+             FOR EACH ROW EXECUTE FUNCTION pass_on()",
+    );
+    cluster.submit(0, "pay alice");
+    export(&cluster, &postgres, &[]);
+    postgres.query("DROP TABLE ledger; CREATE TABLE ledger ()");
+    assert!(refusal(&cluster, &postgres, &[]).contains("ledger, which your triggers write"));
 }
 
 #[test]
