@@ -4,7 +4,6 @@
 
 The validators only vote, one mirror has shards, and old blocks and batches are in the archives. Each
 length gets one line, with the bytes that the new disk has downloaded beside its share of the log.
-For a distance, run it in a network namespace whose loopback has a delay.
 """
 
 import argparse

@@ -3,6 +3,7 @@
 Each page says how the bug showed, its cause, the fix and the test. A later [decision](../../decisions/storage/README.md) may have replaced the fix.
 The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 
+- [A new disk downloaded the whole log if the mirrors had shards](a-new-disk-downloaded-the-whole-log.md)
 - [`fsck` failed for ever after the tree had been repaired](fsck-failed-after-a-repaired-tree.md)
 - [A bad pack hid the loss of its second copy](second-copy-lost-unseen.md)
 - [A bucket that hung stopped a validator from serving anybody](hung-listing.md)

@@ -7,6 +7,7 @@ Disks, the archive, and restoring what is lost. The rules are under [storage](..
 **What is kept where**
 
 - [Every voter keeps its chunk of each batch for good](ending-releases.md), so a new disk restores only its own chunks.
+- A new disk [gets its shares from shards too](restoring-from-shards.md), while its blocks are still coming.
 - [Each store has a budget](storage-layout.md), beyond which its oldest data moves to the archive. [Blocks and indexes have a budget too](budgets-for-blocks-and-indexes.md), and no vote waits for the archive.
 - Whoever must not wait gets [a handle that cannot reach the archive](a-handle-without-the-archive.md).
 - [One catalogue](a-catalogue-for-the-archive.md) lists the archive's packs, which keep the names of their slots.
