@@ -131,9 +131,14 @@ impl Store {
             }
             Maintenance::Archive => {
                 unless_archive(self.find_inherited().map(|()| false))?;
+                // A log that has adopted any slot could no longer begin at a later one.
+                let mut adopt = || match self.awaits_log_start() {
+                    true => Ok(false),
+                    false => self.log.adopt(&self.blocks, &self.reserve, turns),
+                };
                 let moved = unless_archive(self.log.thin(&self.reserve))?
                     | unless_archive(self.log.copy_ahead())?
-                    | unless_archive(self.log.adopt(&self.blocks, &self.reserve, turns))?;
+                    | unless_archive(adopt())?;
                 self.packs.catalogue.save().ok();
                 moved
             }

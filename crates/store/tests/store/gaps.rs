@@ -215,6 +215,21 @@ fn any_harm_to_an_archived_index_fails_fsck_until_the_node_has_repaired_it() {
 }
 
 #[test]
+fn a_mirror_whose_bucket_is_emptied_or_loses_a_section_fills_it_and_passes_fsck() {
+    let history = History::of(5600, 8);
+    let aged = Role::Mirror.aged(&history, 20_000);
+    assert!(!aged.files_in("archive/index/").is_empty());
+    for lost in ["archive/", "archive/index/", "archive/proofs/"] {
+        let machine = copy(&aged);
+        machine.files_in(lost).iter().for_each(|path| machine.disk.remove(path).unwrap());
+        assert!(!machine.fsck().is_clean(), "{lost}");
+        Role::Mirror.run_until_sound(&machine, &history, lost);
+        assert!(machine.fsck().is_clean(), "{lost}: {:?}", machine.fsck());
+        Role::Mirror.assert_serves_all(&machine, &history, lost);
+    }
+}
+
+#[test]
 fn a_rebuild_alone_makes_up_for_any_archived_piece_of_an_index_and_for_the_trees_files() {
     let aged = Role::Validator.aged(&History::of(9000, 8), 20_000);
     let mut losses = Vec::from_iter(aged.files_in("archive/index/").into_iter().map(|it| vec![it]));

@@ -47,6 +47,29 @@ fn the_first_slot_is_kept_before_its_block_is_found() {
 }
 
 #[test]
+fn a_new_disk_begins_at_the_named_slot_though_its_archive_has_the_earlier_ones() {
+    let (mut machine, history) = (mirror(Slot(0)), History::of(100, 300));
+    machine.settings.log_budget = Some(16_000);
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    store.log().append(&history.entries(0..200)).unwrap();
+    tidy(&store).unwrap();
+    drop(store);
+    for path in machine.files_in("").iter().filter(|it| !it.starts_with("archive/")) {
+        machine.disk.remove(path).unwrap();
+    }
+    machine.settings.first_slot = Some(Slot(80));
+    let store = machine.open();
+    store.blocks().backfill(&history.blocks[1..]).unwrap();
+    tidy(&store).unwrap();
+    store.maintain(Maintenance::StartFiles).unwrap();
+    tidy(&store).unwrap();
+    assert!(store.log().start() == Slot(80) && store.log().len() > Slot(150));
+    assert_eq!(store.log().read(Slot(80)).unwrap(), Some(Held::Whole(history.entry(80))));
+    assert!(machine.fsck().is_clean(), "{:?}", machine.fsck());
+}
+
+#[test]
 fn the_first_slot_outlasts_the_list_of_losses() {
     let (mut machine, history) = (mirror(Slot(80)), History::of(50, 100));
     let store = machine.open();
