@@ -50,6 +50,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A restored archive served its slots up to a hundred times slower](repairs-in-overlapping-packs.md)
 - [A saved batch that was read as garbage was saved again by a retry](garbage-in-the-retry-cache.md)
 - [A shard deleted its last copy on the word of an old reading](deleted-on-the-word-of-an-old-reading.md)
+- [A shard that was behind its bucket showed no gap, and passed `fsck`](a-shard-behind-its-bucket-showed-no-gap.md)
 - [A shard never found damage in its archive](shard-never-read-its-archive.md)
 - [A shard's `fsck` passed without `owner`, its list of losses or its catalogue](shard-fsck-passed-without-its-small-files.md)
 - [A slow archive stopped the download, and nothing said why](slow-archive-in-silence.md)

@@ -55,6 +55,8 @@ impl Shard {
         let serving = pool("serving", SERVING_THREADS)?;
         let maintained = stores.clone();
         threads.maintain(move || maintained.store.maintain())?;
+        let watched = stores.clone();
+        threads.maintain(move || watched.store.note_overdue_copies().map(|()| false))?;
         let surveyed = stores.clone();
         threads.maintain(move || surveyed.store.survey())?;
         let (scrubbed, mut turns) = (stores.clone(), BucketTurns::new(mesh.clone()));

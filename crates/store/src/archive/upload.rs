@@ -23,6 +23,8 @@ pub(crate) const PACK_BYTES: u64 = 4_000_000;
 /// How many steps of maintenance a mirror or a shard lets pass before it copies its new slots to a
 /// bucket. With a step every 100 ms that is 5 s.
 pub(crate) const STEPS_BETWEEN_COPIES: u32 = 50;
+/// A slot that has waited for its copy from one look to the next is a gap. That is 15 s.
+pub(crate) const STEPS_BETWEEN_LOOKS: u32 = 3 * STEPS_BETWEEN_COPIES;
 /// Under how many names a pack may come back wrong before its put fails. The next try uses the same names.
 const BAD_COPIES: u32 = 3;
 

@@ -10,7 +10,10 @@ use tidelog_core::Slot;
 use super::{Archived, FOLDER, LogEntry, WholeLog};
 use crate::{
     Gap, Result,
-    archive::{name::Section, upload::STEPS_BETWEEN_COPIES},
+    archive::{
+        name::Section,
+        upload::{STEPS_BETWEEN_COPIES, STEPS_BETWEEN_LOOKS},
+    },
     retry::Retry,
 };
 
@@ -20,8 +23,6 @@ const BYTES_AT_ONCE: u64 = 16_000_000;
 const SEGMENTS_AT_ONCE: usize = 8;
 /// The most slots of a gap that it looks at.
 const SLOTS_AT_ONCE: u64 = 4096;
-/// A slot that has waited for its copy from one look to the next is a gap. That is 15 s.
-const STEPS_BETWEEN_LOOKS: u32 = 3 * STEPS_BETWEEN_COPIES;
 
 /// The first of some slots, as the archive is to have them.
 #[derive(Default)]

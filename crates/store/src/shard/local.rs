@@ -184,6 +184,14 @@ impl Local {
         segments.into_iter().find_map(later).unwrap_or_default()
     }
 
+    /// The slots and places of all frames behind `place`.
+    pub fn places_after(&self, place: Option<Location>) -> Vec<(Slot, Location)> {
+        let index = self.index.lock();
+        let segments = index.segments.range(place.map_or(0, |it| it.segment)..);
+        let frames = segments.flat_map(|(segment, _)| index.frames_of(*segment));
+        frames.filter(|it| Some(it.1) > place).map(|(leaf, at)| (leaf.slot, at)).collect()
+    }
+
     /// The slots at which epochs begin.
     pub fn epoch_starts(&self) -> Result<Vec<Slot>> {
         self.write(|series| Ok(series.manifest.state.values().copied().collect()))

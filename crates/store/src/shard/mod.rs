@@ -30,12 +30,12 @@ use crate::{
         name::{PackPath, Section},
         packs::Packs,
         read_back::Secured,
-        upload::STEPS_BETWEEN_COPIES,
+        upload::{STEPS_BETWEEN_COPIES, STEPS_BETWEEN_LOOKS},
     },
     copy_scrub::CopyScrub,
     disk::Files,
     foreign::own_frames,
-    format::Location,
+    format::{Location, Runs},
     losses::Losses,
     reserve::Reserve,
     turns::{AnyTime, Turns},
@@ -53,6 +53,7 @@ pub struct ShardStore {
     /// there was no room to delete.
     uploaded: Mutex<Secured<u32>>,
     copying: Mutex<Copying>,
+    overdue: Mutex<Overdue>,
     scrub: Mutex<CopyScrub>,
     /// The free bytes of the disk at the last look.
     room: AtomicU64,
@@ -63,6 +64,18 @@ pub struct ShardStore {
 struct Copying {
     /// The catalogue has had all frames up to this one, when the archive had had so many losses.
     done: (Option<Location>, u64),
+    steps: u32,
+}
+
+/// What tells the slots whose copies are overdue. Its lock is never held during an upload.
+#[derive(Default)]
+struct Overdue {
+    /// All frames up to this one have been copied since the opening.
+    copied: Option<Location>,
+    /// The newest frame at the last look.
+    newest: Option<Location>,
+    /// Where its slots ended at the last look but one, and at the last. An older slot is a repair.
+    ends: [Slot; 2],
     steps: u32,
 }
 
@@ -101,7 +114,9 @@ impl ShardStore {
         let local = Local::open(&files, &settings)?;
         let remote = Remote::new(packs, key, losses.clone());
         let (uploaded, room) = (Mutex::default(), files.room().unwrap_or(0).into());
+        let ends = [local.end().max(remote.packs.catalogue.end(Section::Log)); 2];
         Ok(Self {
+            overdue: Overdue { ends, ..Overdue::default() }.into(),
             files,
             losses,
             local,
@@ -118,6 +133,9 @@ impl ShardStore {
     /// After an error the same call can be repeated.
     pub fn put(&self, epoch: u64, entries: &[LogEntry]) -> Result<()> {
         self.local.put(epoch, entries)?;
+        // Its coordinator counts a repaired slot no more, although the bucket still lacks it.
+        let old_end = self.overdue.lock().ends[0];
+        self.remote.open_gaps(entries.iter().map(|it| it.leaf.slot).filter(|it| *it < old_end));
         for entry in entries.iter().filter(|it| it.lacks_chunks() && self.copies_ahead()) {
             self.remote.note_unproven(entry.leaf.slot, true);
         }
@@ -233,6 +251,36 @@ impl ShardStore {
         Ok(moved? | copied?)
     }
 
+    /// Opens a gap behind a bucket that is slow or hangs. Call it every 100 ms or so, on a thread
+    /// that never waits for the archive. The gap spans the slots of other shards between its own.
+    pub fn note_overdue_copies(&self) -> Result<()> {
+        let mut overdue = self.overdue.lock();
+        overdue.steps = (overdue.steps + 1) % STEPS_BETWEEN_LOOKS;
+        if overdue.steps == 0 && self.copies_ahead() {
+            let waiting = self.local.places_after(overdue.copied);
+            let late = waiting.iter().filter(|it| Some(it.1) <= overdue.newest).map(|it| it.0);
+            if let Some((first, last)) = late.clone().min().zip(late.max()) {
+                self.losses.open_gap(Gap::Batch, first.0..last.next().0);
+            }
+            overdue.newest = waiting.iter().map(|it| it.1).max();
+            overdue.ends = [overdue.ends[1], self.end()];
+        }
+        drop(overdue);
+        self.losses.save()
+    }
+
+    /// Closes the gaps but those of the frames behind `place`, which have yet to be copied. What the
+    /// disk lacks too is its coordinator's to count and to have fetched, by any shard.
+    fn close_gaps_up_to(&self, place: Option<Location>) {
+        // These are taken first, since a put opens a gap only after its frame can be seen.
+        let mut gaps = Runs::default();
+        self.losses.strike(|lost| gaps = std::mem::take(&mut lost.gaps[Gap::Batch]));
+        if !gaps.is_empty() && self.copies_ahead() {
+            let waiting = self.local.places_after(place).into_iter().map(|it| it.0);
+            self.remote.open_gaps(waiting.filter(|it| gaps.contains(&it.0)));
+        }
+    }
+
     /// Lists the archive, and repeats the reads that have failed. It is like [`Self::maintain`], but
     /// needs a thread of its own: each call may hang, and uploads must not wait for that.
     pub fn survey(&self) -> Result<bool> {
@@ -305,9 +353,8 @@ impl ShardStore {
             return Ok(false);
         }
         copying.steps = 0;
-        let close_gaps = || self.losses.close_gap(Gap::Batch, 0..u64::MAX);
         if !self.copies_ahead() {
-            close_gaps();
+            self.close_gaps_up_to(None);
             return Ok(false);
         }
         let done = copying.done.0.filter(|_| copying.done.1 == losses);
@@ -331,9 +378,11 @@ impl ShardStore {
         copying.done = (last, losses);
         let next = self.local.frames_after(last).first().map(|it| it.1.segment);
         let has_more = next > last.map(|it| it.segment);
-        // What the disk lacks too is its coordinator's to count and to have fetched, by any shard.
+        let mut overdue = self.overdue.lock();
+        overdue.copied = overdue.copied.max(last);
+        drop(overdue);
         if !has_more && self.remote.losses() == losses {
-            close_gaps();
+            self.close_gaps_up_to(last);
         }
         copying.steps = if has_more { STEPS_BETWEEN_COPIES } else { 0 };
         Ok(has_more)

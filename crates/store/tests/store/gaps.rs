@@ -385,9 +385,16 @@ fn open_shard(machine: &Machine) -> ShardStore {
     ShardStore::open(machine.disk.clone(), machine.archive.clone(), machine.settings).unwrap()
 }
 
+fn is_clean(shard: &Machine) -> bool {
+    let (disk, archive) = (shard.disk.clone(), shard.archive.clone());
+    let found = fsck_shard(disk, archive, (shard.settings.into(), false), |_, _| ()).unwrap();
+    found.damaged_slots.is_empty() && found.damaged_files.is_empty()
+}
+
 fn run_shard(store: &ShardStore, steps: usize) {
     for _ in 0..steps {
         store.scrub(&mut AnyTime);
+        store.note_overdue_copies().unwrap();
         store.maintain().and(store.survey()).unwrap();
     }
 }
@@ -395,11 +402,6 @@ fn run_shard(store: &ShardStore, steps: usize) {
 #[test]
 fn a_shard_shows_a_gap_and_fails_fsck_until_its_bucket_has_the_slot_again() {
     let (aged, entries) = (mirror(None), History::of(40, 300).entries(0..80));
-    let is_clean = |machine: &Machine| {
-        let (disk, archive) = (machine.disk.clone(), machine.archive.clone());
-        let found = fsck_shard(disk, archive, (machine.settings.into(), false), |_, _| ()).unwrap();
-        found.damaged_slots.is_empty() && found.damaged_files.is_empty()
-    };
     let store = open_shard(&aged);
     store.put(0, &entries).unwrap();
     run_shard(&store, 2 * STEPS_TO_COPY);
@@ -435,4 +437,26 @@ fn a_shard_has_a_verdict_without_its_chunks_dealt_again_and_shows_it_if_they_do_
     run_shard(&store, 800);
     assert_eq!((lacking(), store.health().gaps.uncopied_slots), ([false, true, false, false], 1));
     assert!(has_chunks(&machine, &history, 3));
+}
+
+#[test]
+fn a_shards_slot_is_a_gap_once_its_copy_is_overdue_and_a_repaired_one_at_once() {
+    let (machine, entries) = (mirror(None), History::of(40, 300).entries(0..80));
+    let store = open_shard(&machine);
+    let wait = |steps| (0..steps).for_each(|_| store.note_overdue_copies().unwrap());
+    let shown = || (store.health().gaps.uncopied_slots, is_clean(&machine));
+    store.put(0, &entries[10..60]).unwrap();
+    wait(150);
+    assert_eq!(shown(), (0, true));
+    wait(150);
+    assert_eq!(shown(), (50, false));
+    run_shard(&store, 2 * STEPS_TO_COPY);
+    assert_eq!(shown(), (0, true));
+
+    store.put(0, &[&entries[..10], &entries[60..]].concat()).unwrap();
+    wait(1);
+    assert_eq!(shown(), (10, false));
+    run_shard(&store, 2 * STEPS_TO_COPY);
+    assert_eq!(shown(), (0, true));
+    assert_reads_offline(&machine, &entries, "after the repair");
 }
