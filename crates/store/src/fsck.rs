@@ -147,7 +147,16 @@ pub(crate) fn inspect(
     let scratch = Arc::new(ScratchDisk::over(disk.clone()));
     // The note is this very check's, and says nothing about the folder.
     crate::withdraw_fsck_note(scratch.clone())?;
+    let mirrors = opening.cluster.as_ref().map(|it| it.present_mirrors());
+    let has_shards = mirrors.and_then(|it| Some(!it.of_node(settings.node)?.shards.is_empty()));
     let (store, found) = Store::open(scratch, archive.clone(), opening)?;
+    // An earlier release has not noted that.
+    if let Some(has_shards) = has_shards
+        && store.log().copies_ahead()
+        && store.losses.look(|lost| lost.gaps.has_shards.is_none())
+    {
+        store.log().set_has_shards(has_shards);
+    }
     let listed = store.losses.look(|lost| lost.gaps.clone());
     let inspector = Inspector { store: &store, settings, read_errors: RefCell::default() };
     let mut report = Inspection {

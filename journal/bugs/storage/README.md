@@ -32,6 +32,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A mirror never mended its bucket, and `fsck` passed it](mirror-never-mended-its-bucket.md)
 - [A mirror or shard deleted its last sound copy](last-sound-copy-was-deleted.md)
 - [A mirror reported mended damage for ever](a-mirror-reported-mended-damage.md)
+- [A mirror's new disk believed a bucket that had only leaves](a-new-disk-believed-its-buckets-leaves.md)
 - [A mirror with a kept bucket ignored `--from`](adopting-overtook-the-first-slot.md)
 - [A mirror that began late reported damage to its sound manifest](late-mirror-reported-its-manifest.md)
 - [A node that was uploading downloaded a pack again for each slot](any-put-kept-a-pack-out-of-the-cache.md)

@@ -54,6 +54,8 @@ impl WholeLog {
     /// the operator then wants every batch on the disk.
     pub(crate) fn adopt_below(&self, end: Slot) {
         self.archive_end.get_or_init(|| end);
+        // An earlier disk has put these, perhaps as leaves beside shards that have since left.
+        self.doubt_copy(self.len().0..end.0);
         if self.settings.log_budget.is_some() {
             self.adoption.lock().left = Slot(0)..end;
         }

@@ -460,3 +460,33 @@ fn a_shards_slot_is_a_gap_once_its_copy_is_overdue_and_a_repaired_one_at_once() 
     assert_eq!(shown(), (0, true));
     assert_reads_offline(&machine, &entries, "after the repair");
 }
+
+#[test]
+fn a_new_disk_shows_the_leaves_that_an_earlier_one_has_left_in_its_bucket_as_gaps() {
+    let (machine, history) = (mirror(None), History::of(40, 300));
+    let store = machine.open();
+    let bare = |it| LogEntry { bytes: Default::default(), ..it };
+    store.log().append(&Vec::from_iter(history.entries(0..80).into_iter().map(bare))).unwrap();
+    steps(&store, STEPS_TO_COPY);
+    drop(store);
+    for path in machine.files_in("").iter().filter(|it| !it.starts_with("archive/")) {
+        machine.disk.remove(path).unwrap();
+    }
+    let store = Role::Mirror.open(&machine);
+    steps(&store, 1);
+    assert_eq!(gaps(&store).uncopied_slots, 80);
+    store.log().append(&history.entries(0..80)).unwrap();
+    steps(&store, 2 * STEPS_TO_COPY);
+    assert_eq!(gaps(&store), GapCounts::default());
+    assert_reads_offline(&machine, &history.entries(0..80), "on a new disk");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_shards_fsck_fails_on_a_verdict_without_its_chunks() {
+    let (machine, history) = (mirror(None), with_mended_batches());
+    let store = open_shard(&machine);
+    store.put(0, &[as_told(&history, 1)]).unwrap();
+    run_shard(&store, STEPS_TO_COPY);
+    assert!(!is_clean(&machine), "known issue: it passes");
+}
