@@ -25,7 +25,9 @@ pub(crate) struct CrossCheck {
     topic: Bytes,
     /// The slot after the statement's last.
     end: Slot,
+    /// It moves on by each pause, which earns no patience.
     began: Instant,
+    paused_at: Option<Instant>,
     waited: Duration,
     /// The read that has served the last page, if that one needed it.
     whole: Option<WholeRead>,
@@ -42,13 +44,14 @@ struct WholeRead {
 impl CrossCheck {
     pub fn new(validators: &Validators, topic: Bytes, end: Slot) -> Self {
         let (validators, began) = (validators.separate(), Instant::now());
-        let (waited, whole, has_warned) = Default::default();
-        Self { validators, topic, end, began, waited, whole, has_warned }
+        let (paused_at, waited, whole, has_warned) = Default::default();
+        Self { validators, topic, end, began, paused_at, waited, whole, has_warned }
     }
 
     /// Closes its request and its connections.
     pub fn pause(&mut self) {
         (self.whole, self.validators) = (None, self.validators.separate());
+        self.paused_at.get_or_insert_with(Instant::now);
     }
 
     /// Succeeds once `page` needs no trust in the signers, or all of them attest to it. It is the
@@ -59,6 +62,7 @@ impl CrossCheck {
         slots: Range<Slot>,
         page: &Page,
     ) -> Result<(), Error> {
+        self.began += self.paused_at.take().map_or(Duration::ZERO, |at| at.elapsed());
         let patience = (PATIENCE + self.began.elapsed() / 2).saturating_sub(self.waited);
         let asked = Instant::now();
         let is_unanimous = reader.hear_all(patience.min(PATIENCE)).await?;

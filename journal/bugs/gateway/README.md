@@ -15,6 +15,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A confirmation paid a key twice, and without it a busy gateway stopped for a day](a-confirmation-paid-a-key-twice.md)
 - [A cut UTF-16 file paid a cut amount](damaged-utf-16-was-paid.md)
 - [A damaged index made paid keys unknown, or stopped the start](index-forgets-keys.md)
+- [A dozen statements crawled beside a silent mirror](queued-statements-earned-patience.md)
 - [A few unknown payees ended a stream in an outage](each-part-waited-for-its-own-barrier.md)
 - [A flipped bit let a line of a list be paid twice](gap-in-a-list.md)
 - [A flood from an application's own address cuts off its new connections](flood-from-an-applications-address.md)
@@ -140,6 +141,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [On a slow disk, one journal entry held the pending payments hundreds of times](a-held-round-stored-pending-keys-many-times.md)
 - [One application's idle streams shut the others out](streams-shared-by-all-applications.md)
 - [One application's large payments crowded another application out](large-payments-crowded-out-small-ones.md)
+- [One application's polls made another's reads throw their downloads away](polls-cut-downloads-short.md)
 - [One application's retries filled the audit log's disk, and stopped the others](retries-filled-the-audit-disk.md)
 - [One application's slow reads held up another's](slow-readers-hold-up-others.md)
 - [One failed write cancelled payments long before their deadline](disk-error-cancelled-early.md)
@@ -149,6 +151,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [One new key in a full outbox failed the requests before it](a-group-failed-as-a-whole.md)
 - [One payment that was too large for a proxy held up all others](one-payment-held-up-all-others.md)
 - [One pending payment filled the outbox, and a full one called itself ready](pending-fills-the-outbox.md)
+- [One stray read made a gateway that may only pay page for good](a-stray-read-paged-for-good.md)
 - [One stream's group took the room that is kept for modest applications](one-group-took-the-reserve.md)
 - [Questions about keys took a gateway to gigabytes](look-ups-held-whole-batches.md)
 - [Raising the retention changed a folder's receipts](raise-changed-receipts.md)

@@ -36,6 +36,9 @@ A paused reader says nothing while the log is idle, and would always use all tha
 That first kept all followers at a mirror that was cut off, as an independent test showed: half a second is too short for a read to turn to another source.
 Such a follower now asks a second source as a reader that polls does.
 
+At first a credential with many turns lost one at once to any other, also in the middle of a page. On a link of 20 Mbps, another credential's polls then left its reads 21 of 175 MB.
+So 24 more turns are kept for credentials that hold few, and a turn is not taken away before its first page.
+
 Connections for each turn would have kept reads apart entirely, but a node with 128 listed clients allows each only about 27. So they go by credential, in eight sets.
 
 ## What stays

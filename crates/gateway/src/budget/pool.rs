@@ -14,6 +14,7 @@ use super::Application;
 
 pub struct Pool {
     limit: usize,
+    reserve: usize,
     state: Mutex<State>,
     has_waiters: watch::Sender<bool>,
 }
@@ -43,7 +44,17 @@ pub struct Share {
 
 impl Pool {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, state: Mutex::default(), has_waiters: watch::Sender::new(false) })
+        Self::with_reserve(limit, 0)
+    }
+
+    /// Applications that hold less than a third of `reserve` may go beyond `limit` by that much.
+    pub fn with_reserve(limit: usize, reserve: usize) -> Arc<Self> {
+        let has_waiters = watch::Sender::new(false);
+        Arc::new(Self { limit, reserve, state: Mutex::default(), has_waiters })
+    }
+
+    fn has_room(&self, used: usize, held: usize) -> bool {
+        used < self.limit + if held < self.reserve / 3 { self.reserve } else { 0 }
     }
 
     /// Waits for room. Whoever waits must hold no share that only it can give back.
@@ -51,7 +62,7 @@ impl Pool {
         let (share, granted) = {
             let mut state = self.state.lock();
             let share = self.share(&mut state, application, amount);
-            if state.used < self.limit {
+            if self.has_room(state.used, state.holders.get(&application).map_or(0, |it| it.held)) {
                 state.add(application, amount);
                 return share;
             }
@@ -141,8 +152,8 @@ impl Drop for Share {
         if holder.held == 0 && holder.waiting.is_empty() {
             state.holders.remove(&self.application);
         }
-        while state.used < self.pool.limit
-            && let Some((application, _)) = state.neediest()
+        while let Some((application, held)) = state.neediest()
+            && self.pool.has_room(state.used, held)
         {
             let holder = state.holders.entry(application).or_default();
             let (_, (amount, grant)) = holder.waiting.pop_first().expect("it waits");

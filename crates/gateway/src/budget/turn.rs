@@ -1,10 +1,9 @@
 //! The right of one read to have requests at nodes.
 //!
 //! While no read waits, each keeps its turn for as long as it likes. Otherwise a read closes its
-//! requests, and goes on at its next turn:
-//!
-//! - at once, if its application holds at least two turns more than one that waits;
-//! - after a page and some time, so that every turn gets further however thin the link is.
+//! requests, and goes on at its next turn: at once if its application holds at least two turns more
+//! than one that waits, and else after some time. **No turn ends before its first page,** unless
+//! it has waited for that twice as long as the last one. So reads get on however thin the link is.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use crate::Refusal;
 /// loses what it has read ahead, and mostly ends by itself.
 const FOLLOWERS_TIME: Duration = Duration::from_millis(500);
 const READS_TIME: Duration = Duration::from_secs(5);
-/// How long a follower keeps a turn in which no page comes. That doubles each time, since the page
+/// How long a read keeps a turn in which no page comes. That doubles each time, since the page
 /// may be on its way over a thin link.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
 /// How often a read looks whether it must make way, while another waits.
@@ -64,17 +63,23 @@ impl Turn {
                 held.insert(Held { share, since: Instant::now(), has_got_further: false })
             }
         };
-        let length = match (follows, turn.has_got_further) {
-            (true, true) => FOLLOWERS_TIME,
-            (true, false) => *patience,
-            (false, true) => READS_TIME,
-            // It fails by itself if nothing arrives.
-            (false, false) => Duration::MAX,
+        let is_over = || {
+            let (share, time) = (&turn.share, turn.since.elapsed());
+            match turn.has_got_further {
+                true if share.is_unfair() => true,
+                true => {
+                    time >= if follows { FOLLOWERS_TIME } else { READS_TIME } && share.is_awaited()
+                }
+                // Only a follower waits for ever if nothing arrives.
+                false => {
+                    time >= *patience
+                        && if follows { share.is_awaited() } else { share.is_unfair() }
+                }
+            }
         };
-        let is_over = || turn.since.elapsed() >= length && turn.share.is_awaited();
         let end = async {
             turns.contended().await;
-            while !(turn.share.is_unfair() || is_over()) {
+            while !is_over() {
                 sleep(LOOK_EVERY).await;
                 turns.contended().await;
             }
@@ -87,7 +92,7 @@ impl Turn {
                 return Ok(Some(outcome));
             }
         }
-        if turn.since.elapsed() >= *patience && !turn.has_got_further {
+        if !turn.has_got_further {
             *patience = patience.saturating_mul(2);
         }
         *held = None;
@@ -116,11 +121,31 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn polls_cut_no_page_of_another_application_short() {
+        let (turns, page) = (Pool::with_reserve(8, 6), Duration::from_secs(20));
+        let [books, poller] = [(); 2].map(|()| Application::unique());
+        let turn = |application| Turn::among(turns.clone(), application);
+        let poll = async {
+            loop {
+                sleep(page / 200).await;
+                read(turn(poller), false, 1, page / 200).await;
+            }
+        };
+        tokio::select! {
+            times = join_all((0..8).map(|_| read(turn(books), false, 3, page))) => {
+                assert_eq!(times, [3 * page; 8]);
+            }
+            () = sleep(10 * page) => panic!("a read starves"),
+            () = poll => {}
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn every_read_gets_its_pages_however_slow_they_are_and_a_modest_one_does_not_wait() {
         let second = Duration::from_secs(1);
         for (follows, time) in [(true, second / 10), (true, 100 * second), (false, second)] {
             let (turns, [modest, one, other]) =
-                (Pool::new(8), [(); 3].map(|()| Application::unique()));
+                (Pool::with_reserve(8, 6), [(); 3].map(|()| Application::unique()));
             let turn = |application| Turn::among(turns.clone(), application);
             let greedy =
                 [one, other].repeat(10).into_iter().map(|it| read(turn(it), follows, 30, time));

@@ -13,9 +13,10 @@ use tidelog_client::Client;
 use super::{Application, Pool, Turn};
 use crate::Refusal;
 
-/// A read has two requests at a mirror, for pages and for attestations. That leaves a quarter of
-/// the 256 to short questions, and to the firm's other programs.
+/// A read has up to two requests at a mirror, for pages and for attestations.
 const TURNS: usize = 96;
+/// For applications with few reads, whose polls would otherwise cut the others' downloads short.
+const RESERVED_TURNS: usize = 24;
 /// Untaken pages hold up the others on their connection, so each application has its own set of
 /// connections. Those beyond this many share them.
 const CONNECTION_SETS: usize = 8;
@@ -37,7 +38,11 @@ struct All {
 impl Upstream {
     pub fn new(client: &Client) -> Self {
         let clients = std::array::from_fn(|_| client.separate());
-        Self::of(Arc::new(All { turns: Pool::new(TURNS), clients, next_client: 0.into() }))
+        Self::of(Arc::new(All {
+            turns: Pool::with_reserve(TURNS, RESERVED_TURNS),
+            clients,
+            next_client: 0.into(),
+        }))
     }
 
     pub fn for_another_application(&self) -> Self {

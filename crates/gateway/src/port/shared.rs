@@ -13,7 +13,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use tidelog_client::{Chains, Client, Error, Right};
 use tidelog_core::{Digest, Signers, Timestamp, ValidatorId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::listener::Permit;
 use super::room::wait_for_room;
@@ -31,6 +31,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often it tries the right that it needs most, and how often while that fails.
 const TRY_RIGHT_EVERY: Duration = Duration::from_secs(10);
 const TRY_AGAIN_EVERY: Duration = Duration::from_secs(1);
+/// For how long after its applications' last read a gateway that pays tries whether it can read.
+const READ_WANTED_FOR: Duration = Duration::from_secs(60);
 /// How many validators beside its home it asks at once, until one has admitted it.
 const SAMPLED: usize = 3;
 
@@ -136,12 +138,16 @@ impl Shared {
     /// A follower that no node serves only waits, so no failed request would show that. A gateway
     /// that pays may have no right to read, and so tries that only once its applications do.
     async fn watch_reads(&self) {
-        let (cannot_read, mut mark) = (&self.metrics.cannot_read, 0);
+        let (cannot_read, mut mark, mut read_at) = (&self.metrics.cannot_read, 0, Instant::now());
         while self.payments.is_some() {
             sleep(TRY_RIGHT_EVERY).await;
-            if self.reads.upstream.was_used_since(&mut mark) || cannot_read.get() == 1 {
-                _ = self.try_to_read().await;
+            if self.reads.upstream.was_used_since(&mut mark) {
+                read_at = Instant::now();
+            } else if cannot_read.get() == 0 || read_at.elapsed() >= READ_WANTED_FOR {
+                cannot_read.set(0);
+                continue;
             }
+            _ = self.try_to_read().await;
         }
     }
 
