@@ -476,7 +476,7 @@ impl Cursor {
                 self.seen.add(page.stretch());
                 Ok(Some(page.take()))
             };
-            let is_at_tip = follow && self.ahead.next >= self.ahead.retrieved;
+            self.turn.is_at_tip = follow && self.ahead.next >= self.ahead.retrieved;
             match self.turn.run(follow, step).await? {
                 Some(Ok(Some(page)))
                     if has_resumed
@@ -485,7 +485,7 @@ impl Cursor {
                         && !self.reader.is_period_over() => {}
                 Some(outcome) => return outcome,
                 // Only a new read says that there is nothing new, and so lets its next turn end.
-                None if is_at_tip => {
+                None if self.turn.is_at_tip => {
                     self.reader.follow_again(current && !self.ahead.current);
                     has_resumed = true;
                 }

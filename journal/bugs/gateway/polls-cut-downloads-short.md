@@ -10,11 +10,11 @@ Each poll took a turn from the credential that held most, at once and in the mid
 
 ## Fix
 
-Credentials with fewer than 8 turns have a reserve of 24. A turn is taken away only after its first page, or after a wait for that which doubles.
+Credentials with fewer than 8 turns have a reserve of 24. A turn is taken away only after its first page, or after a wait for that which doubles. A read that is behind keeps its turn for four times what its first page took. The reads then got 65 MB, and each got payments.
 
 ## What it cost
 
-A gateway can have 120 reads at a node, and not 96.
+A gateway can have 120 reads at a node, and not 96. Turns still waste much of a thin link: with no read waiting, the same reads got 123 MB.
 
 ## Test
 

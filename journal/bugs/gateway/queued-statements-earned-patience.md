@@ -10,11 +10,11 @@ A statement may wait for a late signer for half of its time, and that included i
 
 ## Fix
 
-The time for which a statement is paused does not count.
+The time for which a statement is paused does not count. All twelve then ended in 45 s, against 13 s before statements had places.
 
 ## What it cost
 
-None.
+Beside a silent mirror, many statements of one credential still take about three times as long as they did.
 
 ## Test
 

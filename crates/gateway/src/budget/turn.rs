@@ -17,6 +17,9 @@ use crate::Refusal;
 /// loses what it has read ahead, and mostly ends by itself.
 const FOLLOWERS_TIME: Duration = Duration::from_millis(500);
 const READS_TIME: Duration = Duration::from_secs(5);
+/// A read that is behind keeps it for so many times what its first page took, or a thin link would
+/// carry mostly what is thrown away.
+const FIRST_PAGES: u32 = 4;
 /// How long a read keeps a turn in which no page comes. That doubles each time, since the page
 /// may be on its way over a thin link.
 const FIRST_PATIENCE: Duration = Duration::from_secs(5);
@@ -28,6 +31,8 @@ pub const TURN_WAIT: Duration = Duration::from_secs(20);
 pub struct Turn {
     turns: Arc<Pool>,
     pub application: Application,
+    /// Whether its read follows, and has all that its source had.
+    pub is_at_tip: bool,
     held: Option<Held>,
     has_begun: bool,
     patience: Duration,
@@ -36,13 +41,21 @@ pub struct Turn {
 struct Held {
     share: Share,
     since: Instant,
-    has_got_further: bool,
+    /// How long its first page took.
+    first_page: Option<Duration>,
 }
 
 impl Turn {
     /// For a new request, which holds none yet.
     pub fn among(turns: Arc<Pool>, application: Application) -> Self {
-        Self { turns, application, held: None, has_begun: false, patience: FIRST_PATIENCE }
+        Self {
+            turns,
+            application,
+            is_at_tip: false,
+            held: None,
+            has_begun: false,
+            patience: FIRST_PATIENCE,
+        }
     }
 
     /// Waits for a turn unless it holds one, and then for a `step` of its read. That is `None` if
@@ -52,7 +65,7 @@ impl Turn {
         follows: bool,
         step: F,
     ) -> Result<Option<F::Output>, Refusal> {
-        let Self { turns, application, held, has_begun, patience } = self;
+        let Self { turns, application, is_at_tip, held, has_begun, patience } = self;
         let turn = match held {
             Some(turn) => turn,
             None => {
@@ -60,21 +73,23 @@ impl Turn {
                 let share = timeout(limit, turns.take(*application, 1)).await;
                 let share = share.map_err(|_| Refusal::Busy)?;
                 *has_begun = true;
-                held.insert(Held { share, since: Instant::now(), has_got_further: false })
+                held.insert(Held { share, since: Instant::now(), first_page: None })
             }
         };
         let is_over = || {
             let (share, time) = (&turn.share, turn.since.elapsed());
-            match turn.has_got_further {
-                true if share.is_unfair() => true,
-                true => {
-                    time >= if follows { FOLLOWERS_TIME } else { READS_TIME } && share.is_awaited()
+            match (turn.first_page, follows) {
+                (Some(_), _) if share.is_unfair() => true,
+                (Some(_), true) if *is_at_tip => time >= FOLLOWERS_TIME && share.is_awaited(),
+                (Some(took), true) => {
+                    time >= FOLLOWERS_TIME.max(FIRST_PAGES * took) && share.is_awaited()
                 }
-                // Only a follower waits for ever if nothing arrives.
-                false => {
-                    time >= *patience
-                        && if follows { share.is_awaited() } else { share.is_unfair() }
+                (Some(took), false) => {
+                    time >= READS_TIME.max(FIRST_PAGES * took) && share.is_awaited()
                 }
+                (None, true) => time >= *patience && share.is_awaited(),
+                // It fails by itself if nothing arrives.
+                (None, false) => time >= *patience && share.is_unfair(),
             }
         };
         let end = async {
@@ -88,11 +103,12 @@ impl Turn {
             biased;
             () = end => {}
             outcome = step => {
-                (turn.has_got_further, *patience) = (true, FIRST_PATIENCE);
+                turn.first_page.get_or_insert(turn.since.elapsed());
+                *patience = FIRST_PATIENCE;
                 return Ok(Some(outcome));
             }
         }
-        if !turn.has_got_further {
+        if turn.first_page.is_none() {
             *patience = patience.saturating_mul(2);
         }
         *held = None;
