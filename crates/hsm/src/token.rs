@@ -43,7 +43,7 @@ pub struct Token {
     login: Option<Login>,
     /// The key that it first found. No other signs in its place.
     public: Option<VerifyingKey>,
-    /// When the PIN's file was written, if the device has refused what that holds.
+    /// When the PIN's file was written, and for which token, if the device has refused what that holds.
     refused_pin: Option<String>,
     /// The file that holds the same.
     note: Option<PathBuf>,
@@ -102,7 +102,7 @@ impl Token {
 
     fn log_in(&mut self) -> Result<Login, TokenError> {
         let written = self.uri.pin_file.metadata().and_then(|it| it.modified()).ok();
-        let written = format!("{written:?}");
+        let written = format!("{written:?} {:?} {:?}", self.uri.module, self.uri.token);
         let refused = || {
             let why = "it has refused the PIN, which is tried again once the file of `pin-source` \
                        is rewritten";

@@ -6,7 +6,7 @@
 
 **Cause.** A refusal was remembered only in memory, and the token's own warning was not read.
 
-**Fix.** The gateway notes in its folder when the refused file was written, and tries it again only once it is rewritten. No command logs in to a token that has one try left, which also covers a PIN's file that is made anew for each start. Two errors of modules that the same test had read of are now passed on or borne: a failing `C_GetTokenInfo`, and a module that stays initialised.
+**Fix.** The gateway notes in its folder when the refused file was written, and tries it again only once it is rewritten, or the URI names another token. An independent test of the first fix showed the need for the second. No command logs in to a token that has one try left, which also covers a PIN's file that is made anew for each start. Two errors of modules that the same test had read of are now passed on or borne: a failing `C_GetTokenInfo`, and a module that stays initialised.
 
 **Cost.** A token with one try left needs a login with its maker's tools, even if the PIN is right by then.
 

@@ -47,3 +47,18 @@ A flood of silent connections from an application's own address still cuts off t
 Having the kernel defer silent connections was considered. A flood that sends one byte each would pass that.
 
 A gRPC `Read` without `parts` still needs a higher limit for a batch of over 4 MiB. To split it would make an application that resumes from `next` book its first part twice.
+
+## What the gateway's fixes cost in all
+
+`cargo bench -p tidelog --bench gateway -- --seconds 12` ran on a quiet machine of 32 hardware threads, for 0.4.0 and b7266492 in turn, three times each. The gateway had four cores. The later build also has the changes that were made for speed, so this does not show the cost of charging alone.
+
+| | 0.4.0 | b7266492 |
+| --- | --- | --- |
+| gRPC, 250 bytes, saved a second | 206,000, 215,000, 213,000 | 330,000, 346,000, 348,000 |
+| their p99 at that full load, ms | 180, 145, 143 | 435, 343, 362 |
+| gRPC, 2 KB, saved a second | 52,000, 60,000, 63,000 | 70,000, 84,000, 91,000 |
+| their p99 at that full load, ms | 256, 198, 208 | **1,675, 1,536, 1,363** |
+| HTTP with receipts, saved a second | 18,400, 18,400, 18,100 | **17,900, 17,600, 15,700** |
+| its processor time for each, µs | 129, 130, 132 | **152, 144, 172** |
+
+HTTP has become about 4% slower, and costs about 15% more processor time, of which 3% were known from the work on speed. The rest is not traced. The client sends as much as is answered, so the longer waits over gRPC are probably those of the larger queue, and we did not time both builds at one rate.

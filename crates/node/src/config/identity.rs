@@ -128,7 +128,7 @@ fn unproven(cluster: &Cluster, data: &Path) -> Option<(NodeId, bool)> {
     let is_known = node <= cluster.charter().terms().last_node
         || cluster.former_mirrors.contains(&node)
         || cluster.mirrors.of_node(node).is_some();
-    (!is_known).then(|| (node, ShardStore::is_in(data)))
+    Some((node, ShardStore::is_in(data).filter(|_| !is_known)?))
 }
 
 impl fmt::Display for Identity {

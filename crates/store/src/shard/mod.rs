@@ -90,9 +90,11 @@ impl ShardStore {
         Self::open_with(disk, archive, opening.into(), Owner::renew)
     }
 
-    /// Whether the data `folder` is a shard's.
-    pub fn is_in(folder: &std::path::Path) -> bool {
-        folder.join(local::FOLDER).exists()
+    /// Whether the data `folder` is a shard's, unless it has lost all that would show it.
+    pub fn is_in(folder: &std::path::Path) -> Option<bool> {
+        let [has_slots, has_blocks] =
+            [local::FOLDER, crate::blocks::FOLDER].map(|it| folder.join(it).exists());
+        (has_slots != has_blocks).then_some(has_slots)
     }
 
     /// Like [`Self::open`], with another way to `renew` the folder's format, which locks earlier releases out.

@@ -212,11 +212,16 @@ async fn restarts_try_a_wrong_pin_once_and_never_spend_a_tokens_last_try() {
         until_refused_for(&app, "refused the PIN").await;
         assert_eq!(logins(), ".");
     }
+    // The same PIN may be right for a token that is named otherwise.
+    let other = URI.replace("token=acme;", "token=acme;model=SoftHSM%20v2;");
+    let (gateway, app) = start(&cluster, &[IN_HSM[0], &other, IN_HSM[2], IN_HSM[3]]);
+    until_refused_for(&app, "refused the PIN").await;
+    drop(gateway);
     set_fault(&cluster, "has-one-try", true);
     write_pin(&cluster, PIN);
     let (_gateway, app) = start(&cluster, &IN_HSM);
     until_refused_for(&app, "one more wrong PIN").await;
-    assert_eq!(logins(), ".");
+    assert_eq!(logins(), "..");
     set_fault(&cluster, "has-one-try", false);
     app.pay("key", "", "10").await;
 }

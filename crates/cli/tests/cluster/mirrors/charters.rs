@@ -202,7 +202,10 @@ fn a_mirror_and_a_shard_that_a_charter_has_added_fetch_the_proofs_that_they_have
         fs::write(copy, bytes).unwrap();
     }
     run(&[]).iter().for_each(|copy| fs::remove_file(copy).unwrap());
-    run(&[]);
+    fs::remove_file(&run(&[])[1]).unwrap();
+    // Nothing now says that it is a shard, and it must not run as a mirror.
+    fs::remove_dir_all(cluster.path("s1/data/slots")).unwrap();
+    assert!(cluster.refusal(&["mirror", "--config=s1/node.toml"]).contains("charter update"));
 }
 
 #[test]
