@@ -58,3 +58,5 @@ These pages record attempts to break a feature, and checks of a release. "Indepe
 | [Attacking the fixes to the validators' protocol](breaking-the-protocols-fixes.md) | Wrong clocks could still move the time, and a leaver could still log twice. |
 | [A second reading of the tests that changed after 017d4a04](a-second-reading-of-changed-tests.md) | Seven tests or groups of tests had become weaker, and two promises are. |
 | [Two independent tests of the changes for speed](testing-the-changes-for-speed.md) | They found five regressions, and no lost, doubled or wrong payment. |
+| [Seven independent tests around the fixes of gateways, waits and archives](testing-the-fixes-of-gateways-waits-and-archives.md) | They found about 40 bugs, many of them caused by fixes, and no lost or doubled payment. |
+| [A second reading of the tests that changed after 64f30e47](a-second-reading-after-the-fixes-of-gateways-and-archives.md) | One argument was wrong, and eight tests or proofs had become weaker. |

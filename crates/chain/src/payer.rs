@@ -200,8 +200,7 @@ impl Payer {
     /// offering its cancellation.
     pub fn handle_cancellation(&mut self, now: Duration, key: KeyHash) {
         self.handle_timeout(now);
-        if let Some(number) = self.pending().number_of(key) {
-            self.writer.cancel(number);
+        if self.pending().number_of(key).is_some_and(|number| self.writer.cancel(number)) {
             self.note_intake();
         }
     }

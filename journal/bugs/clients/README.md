@@ -45,7 +45,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Clients gave up an upload that was still moving](clients-give-up-thin-uploads.md)
 - [Clients that ignored their windows held up the others](clients-that-ignore-their-windows.md)
 - [Creating an empty partition stopped the export](an-empty-partition-stopped-the-export.md)
-- [Double-entry books with a deferred check stopped the export](a-deferred-check-stopped-the-export.md)
+- [Firing deferred triggers early stopped the export, or changed what it booked](a-deferred-check-stopped-the-export.md)
 - [Errors quoted secrets that were given as paths or URLs](secrets-in-paths-and-urls.md)
 - [Errors quoted secrets](errors-quoted-secrets.md)
 - [Moving the export's position ended the late check](moving-the-position-ended-the-late-check.md)

@@ -8,4 +8,4 @@
 
 **Cost.** One more update of the position when a trigger first writes a table.
 
-**Test.** `books_of_a_deferred_trigger_are_watched_and_stay_so_through_adoptions`, and the expected failure `books_that_are_replaced_before_a_trigger_was_seen_to_write_them_stop_the_export`.
+**Test.** `books_stay_watched_through_adoptions`, and the expected failure `books_that_are_replaced_before_a_trigger_was_seen_to_write_them_stop_the_export`.

@@ -8,4 +8,6 @@
 
 **Cost.** One more statement in the same round trip, on tables with triggers. The test that kills exporters had a deferred trigger to make the commit slow. That now defers its sleep a second time, so that it still falls into the commit.
 
-**Test.** `books_of_a_deferred_trigger_are_watched_and_stay_so_through_adoptions`.
+**This fix was [undone](a-deferred-check-stopped-the-export.md), and the bug is open.**
+
+**Test.** `books_of_a_deferred_trigger_are_watched`, an expected failure.

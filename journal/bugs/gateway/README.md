@@ -72,6 +72,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A power cut took audit lines that a later sync should have covered](audit-lines-lost-in-a-power-cut.md)
 - [A raise after a lowering made a standby fill its folder for ever](refill-that-began-anew-for-ever.md)
 - [A rationed application still filled the audit disk with its refusals](refusals-took-the-last-ninth.md)
+- [A repeated cancellation kept a fast gateway's keys pending](a-repeated-cancellation-held-a-fast-gateway.md)
 - [A request that a stream held for a day was paid twice](request-held-without-limit.md)
 - [A request that lay in a paused gateway's socket was paid twice](request-in-a-paused-socket.md)
 - [A restart forgot which payments were exposed](a-restart-forgot-exposed-payments.md)

@@ -8,7 +8,7 @@
 
 **Fix.** The word of a quorum is enough if f + 1 of its members vote already, and such a disk never abstains. [The decision](../../decisions/recovery/a-first-witness.md#a-quorum-in-which-f--1-vote) has the options and the argument.
 
-**Cost.** Beside a dead validator the log waits about 4 s for the newcomer. A false `--first` counts as one more liar sooner than it did, though false words alone still fork nothing.
+**Cost.** Beside a dead validator the log waits about 4 s for the newcomer. A false `--first` counts as one more liar sooner than it did. Over f of them can fork the log while one honest validator is silent.
 
 **Tests.** `a_first_start_votes_on_the_word_of_all_peers_or_of_a_quorum_in_which_f_plus_one_vote` tries all 125 mixes of dead, doubting, starting, voting and exposing peers.
 `a_newcomer_votes_and_the_log_goes_on_though_another_validator_is_dead` runs real processes.

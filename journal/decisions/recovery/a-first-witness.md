@@ -46,14 +46,14 @@ was put back, and its word is false, while A are slow. Its inputs are the same. 
 | **A quorum in which f + 1 peers vote already.** | Chosen. |
 
 A lost history that decided a block had a quorum, which leaves out at most f. So one of f + 1 voters took part in it, and shows a stamp unless it lies or has lost its own disk. A disk that was put back is no voter until it has passed this very rule.
-False words alone therefore admit nobody, however many there are. With f newcomers and f dead, n − 2f ≥ f + 1 voters are left, so the threshold is also the highest that is live.
+We concluded that false words alone admit nobody. **[A second reading](../../reviews/a-second-reading-after-the-fixes-of-gateways-and-archives.md) showed that this is wrong:** a voter can take part in a block and hold no stamp, since a vote goes only to its proposer. Among seven, three disks that are put back with false words can be admitted while that one honest proposer is silent. False words count among the f, so no guarantee changes. With f newcomers and f dead, n − 2f ≥ f + 1 voters are left, so the threshold is also the highest that is live.
 Only a peer that votes answers `WantNewest`, in 0.4.0 too, so the wire is unchanged. The wait of nearly 4 s stays, so that a slow peer can still expose the disk.
 
 At a founding nobody votes yet, and the two histories differ only in the words. We kept the wait there: no transaction has been accepted, and the operators are at hand.
 
 ## What is left
 
-A lost history that no honest peer has a stamp of stays hidden. That takes an old disk, an emptied witness, and either all honest validators put back together or votes that only liars received.
+A lost history that no honest peer has a stamp of stays hidden. That takes an old disk, an emptied witness, and either all honest validators put back together or votes that only liars, or validators that are silent for 4 s, received.
 Nothing that the validator can ask then differs from a first start.
 
 A cluster on loopback, or with `same_disk`, is spared the rule. It must start with no set-up beside f validators that never run, and its witness goes back with its disk anyway.
@@ -62,4 +62,4 @@ Since [one witness at a time](one-witness-at-a-time.md), that also takes a false
 
 ## What it costs
 
-One absent or lying founder makes f + 1 others run `--moved` once. A false `--first` beside a liar now goes unnoticed if every honest validator that has its stamps is silent for 4 s, where it used to take the liars' monopoly on those stamps.
+One absent or lying founder makes f + 1 others run `--moved` once. A false `--first` now goes unnoticed if every honest validator that has its stamps is silent for 4 s, where it used to take the liars' monopoly on those stamps.

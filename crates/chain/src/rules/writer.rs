@@ -317,13 +317,15 @@ impl Writer {
         self.pending.place_behind(number, predecessors);
     }
 
-    /// Puts a cancellation in the place of the payment with `number`, if that is pending.
-    pub fn cancel(&mut self, number: Number) {
-        if self.pending.cancel(number) {
+    /// Puts a cancellation in the place of the payment with `number`, and says whether that was pending.
+    pub fn cancel(&mut self, number: Number) -> bool {
+        let is_new = self.pending.cancel(number);
+        if is_new {
             let pays =
                 |it: &&mut Unanswered| it.numbers.contains(&number) && number >= it.cancels_below;
             self.unanswered.iter_mut().filter(pays).for_each(|it| it.is_recalled = true);
         }
+        is_new
     }
 
     /// Puts the pending keys with `numbers` and the rest of their lists behind all others.

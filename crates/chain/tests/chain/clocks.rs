@@ -110,3 +110,19 @@ fn one_carrier_whose_clock_is_late_makes_no_writer_doubt_its_own() {
     });
     assert!(copy.payer.hedges() > 0, "the late carrier was never tried");
 }
+
+#[test]
+fn repeating_a_cancellation_does_not_put_off_the_keys_of_a_fast_clock() {
+    let mut world = World::new();
+    let (mut ahead, began) = (world.start(config(0)), world.now);
+    ahead.clock = today().plus(seconds(20));
+    ["kept", "cancelled"].into_iter().for_each(|key| _ = ahead.pay(world.now, key, "data"));
+    while !ahead.is_saved("kept") {
+        assert!(world.now < began + seconds(30));
+        ahead.cancel(world.now, "cancelled");
+        let time = today().plus(world.now - began);
+        world.set_all(|it| it.clock = time);
+        ahead.clock = time.plus(seconds(20));
+        (0..4).for_each(|_| world.tick(&mut [&mut ahead]));
+    }
+}

@@ -186,9 +186,7 @@ impl Memory {
         let empty = Vec::from_iter(empty.copied());
         let own = [catalogue.tables_of_rows(), vec![catalogue.position]].concat();
         let has_triggers = !catalogue.triggers.is_empty();
-        if has_triggers {
-            fire_deferred(transaction, catalogue).await?;
-        }
+        // Deferred triggers write only in the commit. Firing them earlier would change what they book.
         let (filled, written) = tokio::join!(
             biased;
             select(FILLED, !empty.is_empty(), empty),
@@ -211,21 +209,6 @@ impl Memory {
     /// The whole seal of the tables in `catalogue`.
     pub fn seal(&self, catalogue: &Catalogue) -> Result<String> {
         Ok(format!("{} {}", catalogue.seal(), serde_json::to_string(self)?))
-    }
-}
-
-/// Fires the deferred triggers, which would otherwise write only in the commit, where nothing sees it.
-/// Those of the export's tables go first, since the books' constraints may rely on waiting for them.
-/// If they fail so, they are left to the commit, which alone has the last word.
-async fn fire_deferred(transaction: &Transaction<'_>, catalogue: &Catalogue) -> Result<()> {
-    let each = catalogue.deferrable.as_deref().into_iter().chain(["ALL"]);
-    let fire = String::from_iter(each.map(|it| format!("SET CONSTRAINTS {it} IMMEDIATE;")));
-    match transaction.batch_execute(&format!("SAVEPOINT early; {fire} RELEASE early")).await {
-        Err(error) if error.code().is_some() => {
-            let undo = transaction.batch_execute("ROLLBACK TO early; RELEASE early").await;
-            Ok(undo.map_err(|_| error)?)
-        }
-        outcome => Ok(outcome?),
     }
 }
 

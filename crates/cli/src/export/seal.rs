@@ -64,8 +64,6 @@ pub struct Catalogue {
     pub started: i64,
     /// The owner's enabled triggers, which a restore must bring back.
     pub triggers: Vec<String>,
-    /// Those that can be deferred, as `SET CONSTRAINTS` takes them.
-    pub deferrable: Option<String>,
 }
 
 struct Partition {
@@ -113,10 +111,7 @@ impl Catalogue {
                      FROM tables ORDER BY id),
                  ARRAY(SELECT coalesce((SELECT relfilenode FROM pg_class WHERE oid = id AND depth > 0), 0)
                      FROM tables ORDER BY id),
-                 (extract(epoch FROM pg_postmaster_start_time()) * 1000)::bigint,
-                 (SELECT string_agg(DISTINCT format('%s.%I', connamespace::regnamespace, conname), ', ')
-                     FROM pg_constraint WHERE conrelid = ANY(ARRAY(SELECT id FROM tables))
-                     AND contype = 't' AND condeferrable AND has_schema_privilege(connamespace, 'USAGE'))
+                 (extract(epoch FROM pg_postmaster_start_time()) * 1000)::bigint
              FROM ({PLACE}) AS position"
         );
         let tables = [(&names.position as _, Type::TEXT), (&names.rows as _, Type::TEXT)];
@@ -134,7 +129,6 @@ impl Catalogue {
             partitions: partitions.collect(),
             started: row.try_get(9)?,
             triggers: row.try_get(3)?,
-            deferrable: row.try_get(10)?,
         })
     }
 
@@ -312,7 +306,6 @@ mod tests {
     #[test]
     fn a_seal_holds_only_for_its_server_tables_and_guards_and_tells_which_partitions_are_new() {
         let catalogue = |partitions: &[(u32, &str)]| Catalogue {
-            deferrable: None,
             position: 20,
             rows: 21,
             head: "71 public.t_position 20:30.740 21:31.740,32.740;".into(),

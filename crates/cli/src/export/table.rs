@@ -210,14 +210,13 @@ impl Table<'_> {
             (&left_out as _, Type::TEXT_ARRAY),
         ];
         let columns = "next_slot, landmark, parties, parties_left_out";
-        // No statement may come between a failure in `extend` and its undoing.
-        let (update, memory) = tokio::join!(
+        let (update, memory, role) = tokio::join!(
             biased;
             position::update(&transaction, self.names, columns, &values),
-            async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } }
+            async { if sent > 0 { memory.extend(&transaction, &catalogue).await } else { Ok(memory) } },
+            require_firing_role(&transaction)
         );
-        let ((), memory) = (update?, memory?);
-        require_firing_role(&transaction).await?;
+        let ((), memory, ()) = (update?, memory?, role?);
         let (extended, books) = (memory.seal(&catalogue)?, memory.names_of_books());
         if books != evidence.books {
             Evidence { books, ..evidence }.store(&transaction, self.names).await?;

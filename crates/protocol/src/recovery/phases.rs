@@ -179,7 +179,7 @@ impl Recovery {
     }
 
     /// Those whose word a disk that has never had a witness still waits for. A quorum's is enough
-    /// if f + 1 of them vote: one of those has a part in any history that the disk may have lost.
+    /// if f + 1 of them vote: a higher bar would stop the log beside f newcomers and f dead peers.
     fn unsure_peers(&self, env: &Env) -> impl Iterator<Item = ValidatorId> + use<'_> {
         let is_needed = self.stored_horizon().is_some()
             && self.testimony.as_ref().is_some_and(|it| it.is_first)

@@ -345,6 +345,9 @@ fn any_harm_to_a_mirrors_pack_fails_fsck_until_the_running_mirror_has_put_it_aga
                 let is_as_before = machine.fsck().unproven_slots == [Slot(18)..Slot(80)];
                 assert_eq!(is_as_before, !path.starts_with("archive/proofs/"), "{path}");
                 assert_eq!(machine.fsck().uncopied_slots, [], "{path}");
+                assert!(
+                    !path.starts_with("archive/log/") || has_only_gaps_of_attestations(&machine)
+                );
             }
             let store = machine.open();
             steps(&store, STEPS_TO_SCRUB);

@@ -133,8 +133,7 @@ fn export_under_kills(
     postgres.start();
     create(cluster, &postgres, &[]);
     create(cluster, &postgres, &["--table", "alice", "--topic", "alice", "--from", "20"]);
-    // These make most kills fall after the COPY, or into the commit. The exporter fires deferred
-    // triggers just before that, so one of them defers the sleep again.
+    // These make most kills fall after the COPY, or into the commit.
     postgres.query(
         "CREATE FUNCTION dawdle() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(0.03); RETURN NULL; END';
          CREATE TRIGGER dawdle AFTER INSERT ON tidelog EXECUTE FUNCTION dawdle();

@@ -535,7 +535,9 @@ fn a_mirrors_status_says_how_many_slots_still_lack_their_proofs() {
     (5..7).for_each(|mirror| archived.cluster.kill(mirror));
     archived.pay(1);
     archived.until_the_mirror_has(&["proofs", "unattested"]);
-    until("its status counts them", || archived.gaps(MIRROR) > Some(0));
+    let unproven =
+        || super::json(&archived.cluster, MIRROR, "/v1/status").1["unproven_slots"].as_u64();
+    until("its status counts them", || unproven() > Some(0));
     assert!(archived.cluster.detail(MIRROR).contains("its archive lacks"));
     assert!(archived.cluster.has_metric(MIRROR, "tidelog_alarm 1"));
 

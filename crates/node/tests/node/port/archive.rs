@@ -12,7 +12,7 @@ use tidelog_client::{Client, Read, Select};
 use tidelog_core::{Account, ChainQuery, CountedBatch, Digest, Position, Slot, ValidatorId, codec};
 use tidelog_node::Config;
 use tidelog_protocol::retrieval::Evidence;
-use tidelog_store::{Accused, FolderArchive, FolderDisk, Store};
+use tidelog_store::{Accused, AtHand, BlockSource, FolderArchive, FolderDisk, Store};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::{sleep, timeout};
 
@@ -126,12 +126,23 @@ async fn nor_do_readers_of_the_whole_log_hold_up_receipts_or_other_reads() {
     assert_eq!(get(&cluster, "/v1/log?limit=1").await.status(), StatusCode::OK);
 }
 
-/// Gives the stopped validator 0 a proof against the owner of `slot`.
-fn accuse(cluster: &Cluster, slot: Slot) {
+/// That of the stopped validator 0.
+fn open_store(cluster: &Cluster) -> Arc<Store> {
     let settings = Config::load(cluster.config_file(0)).unwrap().store_settings();
     let disk = Arc::new(FolderDisk::open(cluster.data_folder(0)).unwrap());
     let archive = Arc::new(FolderArchive::new(disk.clone()));
-    let (store, _) = Store::open(disk, archive, settings).unwrap();
+    Store::open(disk, archive, settings).unwrap().0.into()
+}
+
+fn is_archived(cluster: &Cluster, slot: Slot) -> bool {
+    let store = open_store(cluster);
+    !matches!(AtHand::of(&store).block_of(slot), Ok(Some(_)))
+        && store.blocks().containing(slot).unwrap().is_some()
+}
+
+/// Gives the stopped validator 0 a proof against the owner of `slot`.
+fn accuse(cluster: &Cluster, slot: Slot) {
+    let store = open_store(cluster);
     let header = *store.blocks().containing(slot).unwrap().unwrap().header(slot).unwrap();
     let evidence = codec::encode(&Evidence { slot, header, chunks: Vec::new() });
     assert!(store.keep_evidence(Accused { seat: header.lane, epoch: 0 }, &evidence).unwrap());
@@ -170,6 +181,15 @@ async fn no_start_payment_poll_or_recent_read_waits_for_archived_blocks() {
     let newest = newest_of(whole).await;
     let known = ChainQuery { known: newest.after(&*cluster.committee), ..whole };
     cluster.stop(0);
+    // A new disk may get old blocks late, and then keeps them in a later segment.
+    while !is_archived(&cluster, old.slot) {
+        cluster.run(0);
+        for number in 0..300 {
+            save(&cluster.pinned(1 + number % 3), &[rand::random::<u64>().to_string().into()])
+                .await;
+        }
+        cluster.stop(0);
+    }
     accuse(&cluster, old.slot);
 
     let hang = Hang::of("archive/", &mut cluster).await;
