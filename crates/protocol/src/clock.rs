@@ -27,6 +27,8 @@ pub const MOST_AHEAD: Duration = Duration::from_millis(500);
 pub const MOST_BEHIND: Duration = Duration::from_secs(2);
 /// No lane is held up for a batch whose timestamp is further ahead than this.
 pub const FAR_AHEAD: Duration = Duration::from_secs(5);
+/// A transaction waits this long for the end of its validator's [trial](Clock::is_on_trial).
+pub(crate) const WAIT_FOR_TRIAL: Duration = Duration::from_secs(5);
 /// Two times agree if they differ by at most this much.
 pub const LARGEST_STEP: Duration = Duration::from_secs(60);
 /// No time further than this from the base is named. The rest of [`LARGEST_STEP`] lets a peer
@@ -38,6 +40,8 @@ const BASE_LASTS: Duration = Duration::from_secs(24 * 3600);
 pub const BEAT: Duration = Beat::LENGTH;
 /// For how long the time that a peer has named vouches. Pings are more frequent in any cluster.
 const RECENT: Duration = Duration::from_secs(30);
+/// For how long an answer without a time counts at least. Its sender may have died since.
+const UNNAMED_LASTS: Duration = Duration::from_secs(5);
 
 /// One look at the machine's clocks. Until the next, both run on with the orderer's time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -130,16 +134,20 @@ pub(crate) struct Clock {
     named: BTreeMap<ValidatorId, (Anchor, Duration)>,
     /// The peers that have answered a ping in this run, with a time or without.
     answered: ValidatorSet,
+    /// The peers whose last answer had no time, each with the uptime and the head's time then.
+    unnamed: BTreeMap<ValidatorId, (Duration, Timestamp)>,
     wall: Timestamp,
     uptime: Duration,
     believes: bool,
     is_seconded: bool,
-    /// Whether f + 1 peers are far behind the wall clock, and are most of all who have answered.
+    /// Whether f + 1 peers are far behind the wall clock, and are most of all whose answers count.
     is_outvoted: bool,
     /// The time that f + 1 peers have then reached.
     outvoted_by: Option<Timestamp>,
-    /// What the wall clock showed when this run first had a base, or shows while it has none.
+    /// What the wall clock showed when it last lacked a base or was outvoted, or else at the start.
     on_trial_since: Option<Timestamp>,
+    /// The orderer's time at the last look that found the clock on trial, or that ended the trial.
+    pub tried_until: Option<Duration>,
     /// Whether it believes a wall clock that is far beyond the head, and that nothing bears out.
     is_guessing: bool,
     head_time: Timestamp,
@@ -168,16 +176,21 @@ impl Clock {
             (Some(_), None) if has_recent => {}
             _ => _ = self.named.remove(&peer),
         }
+        match self.named.contains_key(&peer) {
+            true => self.unnamed.remove(&peer),
+            false => self.unnamed.insert(peer, (uptime, self.head_time)),
+        };
     }
 
     /// The seats may have other holders from now on.
     pub fn forget_peers(&mut self) {
-        (self.named, self.answered) = Default::default();
+        (self.named, self.unnamed, self.answered) = Default::default();
     }
 
     /// Applies rule T4 at `env.now`. A `head` vouches for the wall clock only if it `is_known`: the
     /// genesis on an empty disk must not be taken for a log that has no time yet.
     pub fn look(&mut self, env: &Env, head: &Block, is_known: bool) {
+        let was_on_trial = self.is_on_trial();
         let head_time = head.time().unwrap_or(Timestamp::NONE);
         let has_new_time = self.beat.is_some() && head_time > self.head_time;
         self.head_time = head_time;
@@ -190,6 +203,8 @@ impl Clock {
         let wall = Anchor { time: reading.wall, uptime: reading.uptime }.at(uptime);
         (self.wall, self.uptime) = (wall, uptime);
 
+        // A live peer with a right clock gets a base from a new time, and answers again.
+        self.unnamed.retain(|_, (at, time)| uptime <= *at + UNNAMED_LASTS || head_time <= *time);
         self.is_outvoted = self.peers_are_far_behind(env, wall);
         let named = self.peers().map(|it| it.least.since(Timestamp::NONE));
         let named = reached_by_f_plus_1(env, named).map(|it| Timestamp::NONE.plus(it));
@@ -205,10 +220,17 @@ impl Clock {
                 ((fits_the_head && has_new_time) || self.peers_name(env, wall)).then_some(count)
             }
         };
-        if is_confirmed {
+        let near =
+            self.peers().filter(|it| it.is_recent && it.least.plus(FAR_AHEAD) >= wall).count();
+        let is_suspect = self.memory.is_none() || self.is_outvoted;
+        if is_confirmed || (!is_suspect && near + 1 >= env.thresholds.q) {
             self.on_trial_since = Some(Timestamp::NONE);
-        } else if self.memory.is_none() || self.on_trial_since.is_none_or(|it| it > wall) {
-            self.on_trial_since = Some(wall);
+        } else {
+            let since = self.on_trial_since.filter(|it| !is_suspect && *it <= wall);
+            self.on_trial_since = since.or(Some(wall));
+        }
+        if was_on_trial || self.is_on_trial() {
+            self.tried_until = Some(env.now);
         }
         if let Some(base) = base {
             self.memory = Some(ClockMemory { count, base });
@@ -261,10 +283,10 @@ impl Clock {
         })
     }
 
-    /// Whether f + 1 peers are far behind `time`, and are most of all who have answered.
+    /// Whether f + 1 peers are far behind `time`, and are most of all whose answers count.
     fn peers_are_far_behind(&self, env: &Env, time: Timestamp) -> bool {
         let behind = self.peers().filter(|it| it.most.plus(FAR_AHEAD) < time).count();
-        behind > env.thresholds.f.max(self.answered.len() - behind + 1)
+        behind > env.thresholds.f.max(self.named.len() + self.unnamed.len() - behind + 1)
     }
 
     /// The peers that have recently agreed with `time`.
@@ -299,8 +321,8 @@ impl Clock {
         self.believed().filter(|_| !self.is_guessing && !self.is_on_trial())
     }
 
-    /// Whether the log has yet to come near a time that the wall clock has shown in this run. The
-    /// peers outvote a fast clock before it does.
+    /// Whether neither the log nor a quorum has come near the wall clock since it was last suspect.
+    /// The peers outvote a fast clock before either does.
     pub fn is_on_trial(&self) -> bool {
         !self.is_hasty && self.on_trial_since.is_none_or(|it| it > self.head_time.plus(FAR_AHEAD))
     }

@@ -6,6 +6,7 @@
 //!
 //! An unordered chunk would have to be copied, so its segment must stay. Later ones are then archived
 //! and emptied. The start takes that for a loss, and its search finds all those chunks in the archive.
+//! Eviction then goes on until the empty files are gone.
 
 use std::sync::Arc;
 
@@ -22,15 +23,18 @@ use crate::{
     reserve,
 };
 
-/// Moves one segment to the archive if a budget calls for that, and says whether it did.
+/// Moves one segment to the archive if a budget calls for that, and says whether it did. The
+/// paths of those that it empties instead are added to `emptied`.
 pub(crate) fn free_a_segment(
     disk: &Arc<dyn Disk>,
     archive: &Arc<dyn Archive>,
     settings: Settings,
+    emptied: &mut Vec<String>,
 ) -> bool {
     let full = FullDisk { disk, archive, settings, files: Files::new(disk.clone()) };
     // Whatever stops these, the want of room is what the operator must hear of.
-    [FullDisk::thin, FullDisk::evict, FullDisk::empty].iter().any(|it| it(&full).unwrap_or(false))
+    [FullDisk::thin, FullDisk::evict].iter().any(|it| it(&full).unwrap_or(false))
+        || full.empty(emptied).unwrap_or(false)
 }
 
 struct FullDisk<'a> {
@@ -75,7 +79,7 @@ impl FullDisk<'_> {
     }
 
     /// It frees as much as a reserve has at once, since no later view would be free of losses.
-    fn empty(&self) -> Result<bool> {
+    fn empty(&self, emptied: &mut Vec<String>) -> Result<bool> {
         let (mut paths, mut bytes) = (Vec::new(), 0);
         let is_archived = self.settings.owner().renew_in_place(&self.files)?
             && self.in_a_view(|view| {
@@ -94,6 +98,7 @@ impl FullDisk<'_> {
             })?;
         for path in paths.iter().filter(|_| is_archived) {
             self.files.truncate(path, 0)?;
+            emptied.push(path.clone());
         }
         Ok(is_archived)
     }

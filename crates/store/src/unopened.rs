@@ -40,11 +40,13 @@ impl Store {
         opening: impl Into<Opening>,
     ) -> Result<(Self, Found)> {
         let opening @ Opening { settings, .. } = opening.into();
-        let has_made_room = || free_a_segment(&disk, &archive, settings);
+        let mut emptied = Vec::new();
         loop {
             match Self::open_once(disk.clone(), archive.clone(), opening.clone()) {
-                Err(error) if error.is_for_want_of_room() && has_made_room() => {}
-                opened => return opened,
+                Err(error)
+                    if error.is_for_want_of_room()
+                        && free_a_segment(&disk, &archive, settings, &mut emptied) => {}
+                opened => return opened.inspect(|(store, _)| store.files.excuse(emptied)),
             }
         }
     }

@@ -99,6 +99,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Saving stayed stopped after the buckets were back](eviction-stopped-after-an-outage.md)
 - [Scattered damage was repaired at one run of slots a second](scattered-damage.md)
 - [Segments of the chunk store vanished without a trace](chunk-segments-that-vanish.md)
+- [Segments that a start had emptied went on passing for damage](emptied-segments-passed-for-damage.md)
 - [The check of the chunk store raised a false alarm, and kept a true one from `fsck`](check-of-the-chunk-stores-start.md)
 - [The chunks of an earlier disk passed for those of its successor](chunks-of-an-earlier-disk.md)
 - [The cue came though a pack or a segment of chunks stayed unreadable](cue-despite-unreadable-files.md)

@@ -6,6 +6,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A busy peer's questions about clocks got no answers](clock-questions-shared-a-budget.md)
 - [A clock that had swung back could leap by half an hour](a-clock-that-swung-back-could-leap.md)
 - [A clock that leapt to and fro paused saving at every leap](flapping-clock-paused-saving.md)
+- [A fast clock took transactions when its peers booted](booting-peers-freed-a-fast-clock.md)
 - [A founder without a block vouched for any clock](a-founder-without-a-block-vouched-for-any-clock.md)
 - [A founder's fast clock held up its lane until it was corrected](a-founders-fast-clock-held-up-its-lane.md)
 - [A founding never saved if over f clocks were set in its first seconds](a-founding-stopped-when-clocks-were-set.md)
@@ -17,6 +18,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [A needed clock that was seconds late paused saving in each minute](slightly-late-clock-paused-saving.md)
 - [A new cluster believed any clock at once](founded-on-wrong-clocks.md)
 - [A payment after a stall was backdated](a-payment-backdated-by-a-stall.md)
+- [A peer that died after a boot kept a fast clock from being outvoted](a-dead-peer-shielded-a-fast-clock.md)
 - [A read of a finished period ended early](finished-period-ends-early.md)
 - [A short outage of the witness ended the doubt about a clock](a-failed-write-ended-a-doubt.md)
 - [A short stall soon after the voters had given up backdated entries](short-stall-after-giving-up.md)
@@ -33,6 +35,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Entries got past the carrier's wait for the time](the-carriers-hold-had-holes.md)
 - [False ticks added up in a stall](false-ticks-added-up-in-a-stall.md)
 - [Full chunk stores used up the voters' wait for the time](full-chunk-stores-used-up-the-wait-for-time.md)
+- [Idle validators answered 429 after a restart](a-trial-was-called-an-overload.md)
 - [One fast clock after a boot stopped the log beside a dead validator](a-fast-clock-beside-a-dead-validator.md)
 - [Slow views outlasted the wait for a cut with the ticks](slow-views-outlasted-the-wait-for-a-cut.md)
 - [Small steps of a quorum's clocks added up without end](small-steps-added-up.md)

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidelog_core::{Advice, BatchId, BlockNumber, FullBlock, ValidatorId, Vote};
 
 use crate::carry::{CarryNews, StreamId};
+use crate::clock::WAIT_FOR_TRIAL;
 use crate::context::Context;
 use crate::dispersal::{Disperser, Launch, Owner, largest_carried};
 use crate::handover::Epochs;
@@ -180,13 +181,21 @@ impl OwnLane<'_> {
     fn shed(&mut self) {
         let Self { cx, policy, owner: Owner { pending, .. }, .. } = self;
         let longest_wait = policy.longest_wait(&cx.env, pending.bytes());
-        let (stale, room) =
-            (cx.now().saturating_sub(longest_wait), 2 * policy.queue_bytes(&cx.env));
-        while let Some(ticket) = pending.shed(stale, room) {
+        // The wait for a clock's trial is no sign of overload, so ages count from its end.
+        let (since, longest_wait, why) = match cx.clock.is_on_trial() {
+            true => (None, longest_wait.max(WAIT_FOR_TRIAL), Refusal::ClockInDoubt),
+            false => (cx.clock.tried_until, longest_wait, Refusal::Overloaded),
+        };
+        let stale = Some(cx.now().saturating_sub(longest_wait)).filter(|it| Some(*it) > since);
+        while let Some(ticket) = pending.shed(stale.unwrap_or_default(), usize::MAX) {
+            cx.emit(Event::Refused { ticket, why });
+        }
+        while let Some(ticket) = pending.shed(Duration::ZERO, 2 * policy.queue_bytes(&cx.env)) {
             cx.emit(Event::Refused { ticket, why: Refusal::Overloaded });
         }
         if let Some(oldest) = pending.oldest() {
-            cx.env.wake_at(oldest + longest_wait + Duration::from_millis(10));
+            let since = oldest.max(since.unwrap_or_default());
+            cx.env.wake_at(since + longest_wait + Duration::from_millis(10));
         }
     }
 

@@ -25,7 +25,8 @@ use crate::{
 };
 
 impl Chunks {
-    /// Evicts the oldest segment if the store is crowded or its slots are thinned, and says whether it did.
+    /// Evicts the oldest segment if the store is crowded, its slots are thinned or a segment has been
+    /// emptied, and says whether it did.
     pub fn evict(
         &self,
         blocks: &Blocks,
@@ -42,7 +43,7 @@ impl Chunks {
         let is_due = self.is_crowded()
             || packs.access.is_remote()
                 && packs.access.is_readable()
-                && self.is_oldest_thinned(&mut rounds, blocks, log)?;
+                && (self.has_emptied() || self.is_oldest_thinned(&mut rounds, blocks, log)?);
         if !is_due || rounds.fruitless >= self.index.lock().charges.len() {
             return Ok(false);
         }
@@ -51,6 +52,12 @@ impl Chunks {
         let frees_some = self.evict_oldest(blocks, packs, reserve, needless)?;
         rounds.fruitless = if frees_some { 0 } else { rounds.fruitless + 1 };
         Ok(true)
+    }
+
+    /// Whether [a start without room](crate::no_room) has left an empty file among the closed
+    /// segments. That passes for damage until it is deleted, which must happen in order.
+    fn has_emptied(&self) -> bool {
+        self.index.lock().written.values().rev().skip(1).any(|it| it.size == 0)
     }
 
     /// Whether the log has thinned all slots that were ordered when the oldest segment was closed.
@@ -120,7 +127,7 @@ impl Chunks {
             replaced => replaced?,
         }
         self.uploaded.lock().forget();
-        Ok(self.charge_all(&copied) < held)
+        Ok(held == 0 || self.charge_all(&copied) < held)
     }
 
     /// The chunks of `segment` that must be kept: those that are not known to be ordered, and the others by their slots.

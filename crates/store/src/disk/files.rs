@@ -22,6 +22,8 @@ use crate::{Error, Result};
 pub(crate) struct Files {
     disk: Arc<dyn Disk>,
     damaged: Arc<Mutex<BTreeSet<String>>>,
+    /// The files that this process has emptied on purpose.
+    excused: Arc<Mutex<BTreeSet<String>>>,
     pub failed_reads: Arc<FailedReads>,
     remembered: Arc<Mutex<BTreeMap<String, Bytes>>>,
     /// By its folder, the last segment of each series and how much of it this process has synced.
@@ -38,6 +40,7 @@ impl Files {
         Self {
             disk,
             damaged: Arc::default(),
+            excused: Arc::default(),
             failed_reads: Arc::default(),
             remembered: Arc::default(),
             synced: Arc::default(),
@@ -107,7 +110,13 @@ impl Files {
 
     /// As many of those as a status names.
     pub fn some_damaged(&self) -> Vec<String> {
-        self.damaged.lock().iter().take(NAMED_DAMAGED_FILES).cloned().collect()
+        let excused = self.excused.lock();
+        self.damaged.lock().difference(&excused).take(NAMED_DAMAGED_FILES).cloned().collect()
+    }
+
+    /// Keeps files that were emptied on purpose out of the status.
+    pub fn excuse(&self, paths: Vec<String>) {
+        self.excused.lock().extend(paths);
     }
 
     /// Repeats the failed reads that are due.

@@ -225,6 +225,7 @@ fn a_power_cut_at_any_write_of_a_start_that_moves_chunks_loses_none() {
 #[test]
 fn chunks_leave_a_full_disk_without_a_reserve_though_the_oldest_is_unordered() {
     let (machine, store, mut history, bucket) = in_an_outage();
+    bucket.archive.set_remote();
     let unordered = history.disperse(1, 18_000);
     store.commit(&vote(std::slice::from_ref(&unordered))).unwrap();
     while store.has_room_for_chunks() {
@@ -236,6 +237,16 @@ fn chunks_leave_a_full_disk_without_a_reserve_though_the_oldest_is_unordered() {
     assert!(store.has_chunk(&unordered.header) && store.has_room_for_chunks());
     assert_has_all(&store, &history);
     store.commit(&record("any", "thing")).unwrap();
+
+    // The emptied segments must not go on passing for damage once the validator has taken over.
+    let mut commit = record("any", "other");
+    commit.take_over_chunk_losses(store.chunk_losses());
+    store.commit(&commit).unwrap();
+    assert_eq!(store.health().damaged_files, Vec::<String>::new());
+    drop(store);
+    let (disk, archive) = (machine.disk.clone(), bucket.archive.clone());
+    let report = tidelog_store::fsck(disk, archive, machine.settings, |_, _| ()).unwrap();
+    assert!(report.is_clean(), "{report:?}");
 }
 
 #[test]

@@ -196,3 +196,71 @@ fn however_clocks_creep_their_validators_believe_them_only_a_minute_beyond_the_f
         }
     }
 }
+
+#[test]
+fn right_clocks_on_trial_refuse_no_transaction_after_an_outage_beside_a_dead_validator() {
+    for (fate, dead) in
+        [Fate::Restarts, Fate::Boots].into_iter().flat_map(|it| [0, 1, 2, 3].map(|dead| (it, dead)))
+    {
+        let mut fates = [fate; 4];
+        fates[dead] = Fate::Dies;
+        let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+        let running = play(&mut cluster, fates, 6 * SECOND, 0);
+        // The first block takes longer than a transaction may wait in an overloaded lane.
+        cluster.run_for(SECOND / 10).hold(|_| true);
+        let requests = Vec::from_iter(running.iter().map(|at| cluster.submit_any(*at, 100)));
+        cluster.run_for(2 * SECOND).release().run_for(10 * SECOND);
+        assert!(requests.into_iter().all(|it| cluster.is_saved(it)), "{fates:?}");
+    }
+}
+
+#[test]
+fn a_clock_that_is_3_s_fast_passes_its_trial_at_once_beside_a_dead_validator() {
+    let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+    cluster.kill(3).kill(1).set_clock(1, 3).run_for(6 * SECOND).start(1);
+    let request = cluster.submit_any(1, 100);
+    assert!(cluster.run_for(2 * SECOND).outcome(request).accepted.is_some());
+}
+
+#[test]
+fn a_trial_that_cannot_end_leaves_no_client_waiting_and_is_not_called_an_overload() {
+    let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+    play(&mut cluster, [Fate::Boots; 4], 6 * SECOND, 0);
+    let request = cluster.run_for(SECOND / 10).hold(|_| true).submit_any(0, 100);
+    let refused = cluster.run_for(7 * SECOND).outcome(request).refused;
+    assert_eq!(refused, Some(tidelog_protocol::Refusal::ClockInDoubt));
+}
+
+#[test]
+fn a_peer_that_dies_just_after_a_boot_does_not_keep_a_fast_clock_from_being_outvoted() {
+    for seconds in [20, 50] {
+        let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+        play_with(&mut cluster, [Fate::Boots; 4], SECOND, |it| it.set_clock(2, seconds));
+        cluster.run_for(SECOND).kill(3);
+        for _ in 0..70 {
+            let request = cluster.submit_any(2, 100);
+            assert!(cluster.run_for(SECOND).outcome(request).accepted.is_none());
+        }
+    }
+}
+
+#[test]
+fn a_fast_clock_that_was_outvoted_accepts_no_transaction_when_its_peers_boot() {
+    for length in [SECOND, HOUR] {
+        let mut cluster = timed(Shape { is_hasty: false, ..Shape::of(4) });
+        assert_saves(&mut cluster, 3);
+        cluster.set_clock(3, 50).read_current(3);
+        cluster.run_for(12 * SECOND);
+        play_with(
+            &mut cluster,
+            [Fate::Boots, Fate::Boots, Fate::Boots, Fate::RunsOn],
+            length,
+            |it| it,
+        );
+        for _ in 0..200 {
+            let request = cluster.submit_any(3, 100);
+            assert!(cluster.run_for(SECOND / 10).outcome(request).accepted.is_none());
+        }
+        assert_saves(cluster.set_clock(3, 0).run_for(SECOND), 3);
+    }
+}
