@@ -29,8 +29,9 @@ const GRACE_PER_TRY: u32 = 4;
 /// A connection is given up after this much silence in any case.
 pub(crate) const LONGEST_SILENCE: Duration = Duration::from_secs(25);
 /// A connection that seems dead at a lesser age doubles the patience with the next one, so that a
-/// proxy which passes data in bursts cannot keep every transfer from ending.
-const YOUNG: Duration = Duration::from_secs(5);
+/// lossy link, or a proxy which passes data in bursts, cannot keep every transfer from ending. A
+/// firewall takes minutes to forget a connection.
+const YOUNG: Duration = Duration::from_secs(60);
 const MOST_DOUBLINGS: u32 = 5;
 
 /// What all connections of a client to one node know of it.
@@ -221,6 +222,14 @@ mod tests {
         let pulse = Arc::default();
         for expected in [1100, 2000, 3800, 7400] {
             assert_eq!(lifetime(&pulse, Duration::ZERO, 0).await, expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn so_are_those_that_a_lossy_link_silences_every_half_minute() {
+        let pulse = Arc::default();
+        for expected in [1100, 2000, 3800, 7400] {
+            assert_eq!(lifetime(&pulse, Duration::from_secs(30), 0).await, expected);
         }
     }
 }
