@@ -10,7 +10,7 @@ Each was run by a model that had written none of the code, on release builds as 
 | the fixes of witnesses, clocks and charters | 5 | A shard that had lost two files ran as a mirror. | 40 newcomers beside f dead, and 200 changes of witnesses and disks |
 | the gateway's budgets, and the export | 9 | With over 96 followers, none left a mirror that was cut off. | 105,000 payments, and up to 220 readers under faults |
 | the archive | 5 | A shard behind a slow bucket passed `fsck`. | every disk replaced at the cue, and MinIO with Object Lock |
-| two gateways, clients and the later mends | see the bugs' pages | Deferred triggers that were fired early booked nothing, in silence. | |
+| two gateways, clients and the later mends | 4 | Deferred triggers that were fired early booked nothing, in silence. | 50,000 payments under faults, some beside a gateway of 0.4.0 |
 
 About half of the later tests' finds were caused by the fixes themselves. The export's handling of deferred triggers failed three tests in a row, and [was undone](../bugs/clients/a-deferred-check-stopped-the-export.md).
 

@@ -63,7 +63,8 @@ impl Pulse {
 #[derive(Clone)]
 pub(crate) struct Activity {
     pulse: Arc<Pulse>,
-    /// When it last read anything, and how many bytes it has written since.
+    /// When it last read anything, and how many of the bytes that it has written may still have been
+    /// on their way.
     last: Arc<Mutex<(Instant, usize)>>,
 }
 
@@ -73,7 +74,10 @@ impl Activity {
     }
 
     pub fn on_read(&self) {
-        *self.last.lock() = (Instant::now(), 0);
+        let (now, (heard, unsent)) = (Instant::now(), &mut *self.last.lock());
+        let sent = |time: Duration| (time.as_secs_f64() * SLOWEST_BYTES_PER_S) as usize;
+        *unsent = (*unsent).min(sent(LONGEST_SILENCE)).saturating_sub(sent(now - *heard));
+        *heard = now;
         self.pulse.0.lock().silent_from = None;
     }
 
@@ -226,7 +230,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn so_are_those_that_a_lossy_link_silences_every_half_minute() {
+    async fn an_answer_in_the_middle_of_an_upload_does_not_show_that_all_of_it_has_left() {
+        let activity = Activity::new(Arc::default());
+        activity.on_written(80_000);
+        for left in [48_000, 16_000, 0] {
+            sleep(Duration::from_secs(4)).await;
+            activity.on_read();
+            assert_eq!(activity.last.lock().1, left);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn connections_that_a_lossy_link_silences_every_half_minute_are_given_ever_longer() {
         let pulse = Arc::default();
         for expected in [1100, 2000, 3800, 7400] {
             assert_eq!(lifetime(&pulse, Duration::from_secs(30), 0).await, expected);

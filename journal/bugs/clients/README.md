@@ -45,9 +45,9 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Clients gave up an upload that was still moving](clients-give-up-thin-uploads.md)
 - [Clients that ignored their windows held up the others](clients-that-ignore-their-windows.md)
 - [Creating an empty partition stopped the export](an-empty-partition-stopped-the-export.md)
-- [Firing deferred triggers early stopped the export, or changed what it booked](a-deferred-check-stopped-the-export.md)
 - [Errors quoted secrets that were given as paths or URLs](secrets-in-paths-and-urls.md)
 - [Errors quoted secrets](errors-quoted-secrets.md)
+- [Firing deferred triggers early stopped the export, or changed what it booked](a-deferred-check-stopped-the-export.md)
 - [Moving the export's position ended the late check](moving-the-position-ended-the-late-check.md)
 - [One client's retries jammed a validator](retries-jam-a-validator.md)
 - [One failed read locked an open port until the next restart](failed-read-locked-the-port.md)
@@ -70,6 +70,7 @@ The bugs that are open today are in [KNOWN-ISSUES.md](../../../KNOWN-ISSUES.md).
 - [Python's follower ended at a gateway of 0.4.0](python-sent-a-tail-to-an-old-gateway.md)
 - [Revoking the last client opened a port, or failed](last-client-revoked.md)
 - [Rows that arrived while a trigger was dropped were never booked](export-went-on-without-its-trigger.md)
+- [Sound connections on a lossy link were given up again and again](a-lossy-link-passed-for-dead.md)
 - [Survivors said ready though more than f validators did not vote](ready-without-voters.md)
 - [The export did not watch the books of a deferred trigger](books-of-a-deferred-trigger.md)
 - [The export ended before a restore had brought back the key that its trigger needs](export-ended-before-a-restore-brought-a-key.md)
