@@ -8,7 +8,7 @@
 
 **Fix.** A death within a minute doubles the patience. What was written is counted down at the slowest rate, whatever is heard.
 
-**What is left.** Reads took 40 to 64 s. With the first change alone, one upload of two was still unpaid after 138 s. With both, two took 89 and 105 s on a busy machine, and a third had not ended. That is slower than before, and the cause is not traced.
+**What is left.** Reads took 40 to 64 s. With the first change alone, one upload of two was still unpaid after 138 s. With both, two took 89 and 105 s on a busy machine, and a third run failed in its set-up. That is slower than before, and the cause is not traced.
 
 **Cost.** A second dead connection within minutes takes twice as long to notice. One that has just carried a large upload takes up to 25 s, during which its payments go to other carriers.
 
